@@ -13,7 +13,7 @@ or [halted](bugs/members-3-returning-member-halts-the-network.md) all the others
 
 **A lost handover broke our first version.** The members then begin an epoch whose number and keys they have used before, so a late member's certificates verified again, and its next handover too.
 From version 6, each message therefore ends with four bytes of the newest handover's hash. A greeting refuses a handover that is dated before the previous one. The late member then says `left out`.
-That guards against accidents only. It fails if that member returns in the seconds before the new epoch, or if the abandoned ledger's time was far ahead. So the manual still says to wipe such a member first.
+That guards against accidents only. Before the new epoch, [greetings from that member are not believed](bugs/recovery-4-a-lost-handover-comes-back.md). It fails if the abandoned ledger's time was far ahead. So the manual still says to wipe such a member first.
 
 **What else we weighed.** None of these was built.
 

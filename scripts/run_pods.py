@@ -150,6 +150,7 @@ def main() -> None:
     for pod in PODS:
         mount_volumes(pod, sources)
     shutil.move("opening-balances.bin", root_of("validator") / HOME)
+    shutil.copy("genesis.json", "signer")
     shutil.move("signer", root_of("signer") / HOME)
     answers = []
     for _ in range(2):

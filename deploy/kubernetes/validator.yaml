@@ -15,7 +15,8 @@ data:
     # Keep these in step with the container's resources.
     resources = { cores = 4, memory_mib = 24576 }
     # Set this to "s3://bucket/prefix". An archive on the same volume is lost with it.
-    archive = { location = "/var/lib/tidewater/archive" }
+    # For a folder on a volume of its own, remove `needs_marker`, and create the marker there.
+    archive = { location = "/var/lib/tidewater/archive", needs_marker = false }
 
     [api]
     listen = "0.0.0.0:7400"

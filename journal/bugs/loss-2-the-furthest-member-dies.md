@@ -1,13 +1,13 @@
-# loss-2: the furthest member dies during the roll call, and `--without` does not help (open)
+# loss-2: the furthest member died during the roll call, and `--without` did not help
 
 **Found by** an attempt from outside to break [the new recovery](../accepting-a-loss.md).
 
-**How it shows.** Three members wait for the fourth. It shows its certificates, and dies before its blocks are fetched. They accept the loss again without it, and stay in `starting`.
+**How it showed.** Three members waited for the fourth. It showed its certificates, and died before its blocks or their batches were fetched. They accepted the loss again without it, and stayed in `starting`.
 
-**Cause,** by reading. Their first pledge has synced those certificates, and a clean stop archives them. `accept-loss` drops no certificate, so they wait for blocks that nobody has.
+**Cause.** Their first pledge synced those certificates, and they stored commits ahead of their batches. Both are safe only while a quorum has the rest.
 
-**Not tried.** A fix must drop such certificates, and also final blocks whose batches nobody has, without dropping any that another remaining member could supply. The store cannot cut its log back.
+**Fix.** A member's answer counts only once its blocks and batches are here too (S11). Until then, no commit that lacks a batch is stored or executed. So the others keep nothing that they cannot go on from.
 
-**The way out** is in the manual: empty folders, and the new endings moved aside.
+**Tests.** `s11_the_members_can_go_on_without_one_that_dies_before_its_blocks_are_fetched`, and the same for batches. The marked test waited for a first signature, which no longer comes. It now waits 5 s, and fails on the old code as before.
 
-**Test.** `losses::s11_the_members_can_go_on_without_one_that_dies_before_its_blocks_are_fetched`, which is expected to fail.
+**Cost.** A recovery signs its first vote only after the fetch.

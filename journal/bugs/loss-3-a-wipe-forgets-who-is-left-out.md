@@ -7,6 +7,6 @@
 **Cause.** The names were only in the data folder. The manual also did not say that the amendment which ends the epoch needs an order to go without that member.
 
 **Fix.** The archive has a copy, with a keyed checksum, and a folder that is rebuilt takes it up. That costs one read at such a start.
-Before version 6, a member still forgets if it is restored from before the loss, or rebuilt without its archive, until the members have raised the version.
+A restore still lost them, until [recovery-3](recovery-3-a-restore-forgets-who-is-left-out.md).
 
 **Test.** `losses::h11_before_version_6_a_member_stays_left_out_through_wipes_and_gives_no_void_receipt`.

@@ -9,4 +9,7 @@ A client that knows the next handover refuses them. One that asks only this vali
 **Why there is no fix.** Its files and all that it hears are the same as if the others were merely down. It must then give its receipts, since its archive may be the only one left (A3).
 For the same reason, a saved void receipt verifies for whoever knows no later handover.
 
+**Narrowing it.** We weighed saying "not known" for blocks that the lone member has not archived. It archives all of them at a stop, at a start, or within nine minutes, so that would end before most recoveries begin.
+Meanwhile it would withhold true receipts in every partition. What could be narrowed is [recovery-5](recovery-5-left-out-without-noticing.md): a member that reaches the others now always notices.
+
 **Test.** `losses::h11_a_member_that_reaches_nobody_gives_no_void_receipt`, which is expected to fail.

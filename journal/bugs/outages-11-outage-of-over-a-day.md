@@ -9,4 +9,8 @@
 - *Believe the clocks.* A time server that is ten years ahead at one start would then misdate twenty years of receipts and statements, and shut out clients without an SDK for as long. Nothing could undo that. A wait can be ended.
 - *Serve from the newest block's time.* Receipts would be dated days in the past, and a transfer could be paid days after its deadline. Clients would have to accept balances of any age, and clients without an SDK would hear `deadline_too_far`.
 
+**An attempt.** We then built the first: follow any jump that a quorum has shown for 4 s. The marked test passed. But that test makes its outage by setting the clock two days ahead, so the same run *is* a wrong time server,
+and its blocks were dated two days in the future. No rule can pass the one and refuse the other, so we took it out. A larger limit would only move the line.
+A monotonic clock can tell them apart, and is used while the process lives. A power cut resets it, on the signer's machine too.
+
 **Test.** `p6_receipts_resume_unattended_after_an_outage_of_two_days` is expected to fail.

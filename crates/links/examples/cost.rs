@@ -120,6 +120,7 @@ fn configs() -> Vec<Config> {
     let config = |(index, listener): (u8, _)| Config {
         network: [0; 32],
         roster: Roster {
+            left_out: Default::default(),
             epochs: epochs.clone(),
             me: ValidatorIndex(index.into()),
             secret_key: [index; 32],

@@ -103,6 +103,7 @@ fn config(me: u8, hosts: &[String; 2]) -> Config {
     Config {
         network: [0; 32],
         roster: Roster {
+            left_out: Default::default(),
             epochs: Epochs::new(tidewater_testkit::TestNetwork::new(SIZE.into()).committee),
             me: ValidatorIndex(me.into()),
             secret_key: [me; 32],

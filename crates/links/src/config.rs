@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::time::Duration;
 
-use tidewater_protocol::{Epochs, ValidatorIndex};
+use tidewater_protocol::{Epochs, SignerSet, ValidatorIndex};
 
 /// Everything that [`Links::start`](crate::Links::start) needs.
 pub struct Config {
@@ -34,6 +34,9 @@ pub struct Roster {
     pub secret_key: [u8; 32],
     /// The whole committee in order, and then any guests. This validator is one or the other.
     pub peers: Vec<Peer>,
+    /// The members that this epoch goes on without, who may hold a handover that has been undone.
+    /// While there are any, handovers are taken only from the other members' addresses (H11).
+    pub left_out: SignerSet,
     /// The bounds of each lane, in the order of `Lane::ALL`. They apply to peers that stay too, apart
     /// from the largest frame.
     pub limits: [LaneLimits; 3],

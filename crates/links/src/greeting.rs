@@ -28,7 +28,7 @@ use crate::link::PeerLinks;
 use crate::listener::HANDSHAKE_TIMEOUT;
 use crate::lookups::{Lookups, Owner};
 use crate::table::SharedTable;
-use crate::{Rate, Receiver, dialer};
+use crate::{Peer, Rate, Receiver, dialer};
 
 /// A TLS handshake begins with 22 instead.
 pub(crate) const FIRST_BYTE: u8 = b'H';
@@ -143,7 +143,7 @@ impl Greeter {
         let (mut socket, ours) = (dialer::connect(found).await?, self.newest());
         socket.write_all(&codec::encode(&(FIRST_BYTE, self.network, ours))).await?;
         let theirs = Epoch(socket.read_u32_le().await?);
-        self.exchange(socket, ours, theirs).await
+        self.exchange(socket, Some(address), ours, theirs).await
     }
 
     pub(crate) async fn answer(&self, mut socket: TcpStream, caller: IpAddr) -> io::Result<()> {
@@ -159,15 +159,35 @@ impl Greeter {
             return Ok(());
         }
         let _turn = Turn { greeter: self, caller };
-        self.exchange(socket, ours, theirs).await
+        self.exchange(socket, None, ours, theirs).await
     }
 
-    async fn exchange(&self, mut socket: TcpStream, ours: Epoch, theirs: Epoch) -> io::Result<()> {
+    /// A handover that has been undone still verifies, and a caller does not say who it is (H11).
+    fn takes_handovers_from(&self, dialled: Option<&str>) -> bool {
+        let table = self.table.read();
+        let is_at = |peer: &Peer| {
+            peer.former_addresses.iter().chain([&peer.address]).any(|it| Some(&**it) == dialled)
+        };
+        let remaining = table.members().filter(|(index, _)| !table.left_out.contains(*index));
+        table.left_out.is_empty()
+            || remaining.filter_map(|(index, _)| table.get(index)).any(|it| is_at(&it.peer.read()))
+    }
+
+    async fn exchange(
+        &self,
+        mut socket: TcpStream,
+        dialled: Option<&str>,
+        ours: Epoch,
+        theirs: Epoch,
+    ) -> io::Result<()> {
         let lacking = self.epochs.lock().handovers_after(theirs).to_vec();
         for handover in lacking.iter().filter(|it| it.statement.epoch <= ours) {
             let bytes = codec::encode(&codec::encode(handover));
             socket.write_all(&bytes).await?;
             sleep(SENDING_RATE.time_for(bytes.len() as u64)).await;
+        }
+        if !self.takes_handovers_from(dialled) {
+            return Ok(());
         }
         // Short of the pin, each greeting has a chain of its own, so a forged one keeps no other out.
         let known = self.epochs.lock().clone();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
+use tidewater_protocol::{Epoch, Lane, SignerSet, ValidatorIndex};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
@@ -23,6 +23,7 @@ pub(crate) struct Table {
     pub(crate) member_count: usize,
     pub(crate) acceptor: Arc<Acceptor>,
     pub(crate) quorum: usize,
+    pub(crate) left_out: SignerSet,
     pub(crate) own: Peer,
     pub(crate) secret_key: [u8; 32],
     /// By index. Our own place is empty.
@@ -140,6 +141,7 @@ impl TableMaker {
             member_count,
             acceptor,
             quorum,
+            left_out: roster.left_out.clone(),
             own: own.clone(),
             secret_key,
             entries,

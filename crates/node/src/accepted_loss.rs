@@ -1,4 +1,5 @@
-//! What `accept-loss` leaves in the data folder and the archive. It holds for one epoch (S11, H11).
+//! What `accept-loss` leaves in the data folder, the archive and the signer. It holds for one epoch
+//! (S11, H11).
 
 use std::fs;
 use std::path::Path;
@@ -6,16 +7,17 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
 use tidewater_protocol::{Digest, SignerSet};
+use tidewater_signer::{LeftOut, Reply, Request};
 use tidewater_storage::disk::{Caching, Objects, create_folder};
 
-use crate::setup::{Identity, InFile, Seat, parse_file, write_file};
+use crate::setup::{Custody, Identity, InFile, Seat, parse_file, write_file};
 use crate::{FileError, NodeConfig, NodeError};
 
 const FILE: &str = "accepted-loss";
 /// Room for a third of the largest committee.
 const MOST_BYTES: u64 = 64 << 10;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct AcceptedLoss {
     /// The hash of the handover that began that epoch, or of genesis.
@@ -65,6 +67,23 @@ impl AcceptedLoss {
         Ok(own.map(|(_, loss)| loss.write(&config.data).map(|()| loss)).transpose()?)
     }
 
+    /// The validator may be restored from before the loss. Its signer never is.
+    pub(crate) fn entrust(&self, custody: &Custody, seat: &Seat) -> Result<(), NodeError> {
+        let (epoch, members) = (seat.committee.epoch(), self.left_out.clone());
+        let request = Request::LeaveOut(LeftOut { epoch, handover: self.handover, members });
+        custody.call(seat.committee.network(), &seat.keys, &request).map(drop)
+    }
+
+    /// The signer's copy. A signer that is away stops no start.
+    pub(crate) fn recall(custody: &Custody, seat: &Seat) -> Option<Self> {
+        match custody.call(seat.committee.network(), &seat.keys, &Request::LeftOut) {
+            Ok(Reply::LeftOut(Some(it))) => {
+                Some(Self { handover: it.handover, left_out: it.members })
+            }
+            _ => None,
+        }
+    }
+
     fn checksum(&self, identity: &Identity) -> Digest {
         Digest::of(
             FILE,
@@ -72,7 +91,7 @@ impl AcceptedLoss {
         )
     }
 
-    fn write(&self, data: &Path) -> Result<(), FileError> {
+    pub(crate) fn write(&self, data: &Path) -> Result<(), FileError> {
         let (path, new) = (data.join(FILE), data.join(FILE).with_extension("new"));
         write_file(&new, serde_json::to_string(self).in_file(&path)?)?;
         fs::rename(new, &path).and_then(|()| create_folder(data)).in_file(&path)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_archive::{ArchiveConfig, PARALLEL_FILES, Patience};
 use tidewater_history::{Archive, Archiver, History, Remote, Signposts, Work};
-use tidewater_protocol::Committee;
+use tidewater_protocol::{Committee, Height};
 use tidewater_replica::{Replica, take_up, take_up_all};
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{Error, Store};
@@ -38,6 +38,8 @@ pub(crate) struct Archiving {
     for_the_stop: Arc<Archive>,
     store: Store,
     founders: Arc<Committee>,
+    /// Why the start could not take up all that the archive holds.
+    failed_rebuild: OnceLock<String>,
 }
 
 impl Archiving {
@@ -120,6 +122,7 @@ impl Archiving {
             for_the_stop,
             store: store.clone(),
             founders,
+            failed_rebuild: OnceLock::new(),
         })
     }
 
@@ -134,10 +137,16 @@ impl Archiving {
         let is_taken_up = match take_up(&store, history.table(), &self.archive, founders.clone()) {
             Err(error) if !error.is_fatal() => {
                 tracing::error!(%error, "cannot rebuild from the archive; the next start tries again");
+                _ = self.failed_rebuild.set(error.to_string());
                 false
             }
-            // A bare mount point passes for an empty archive.
-            outcome => outcome.map(|()| !is_rebuild(&store) || self.archive.is_marked())?,
+            spoiled => {
+                if let Some(name) = spoiled?.first() {
+                    _ = self.failed_rebuild.set(format!("{name} is spoiled"));
+                }
+                // A bare mount point passes for an empty archive.
+                !is_rebuild(&store) || self.archive.is_marked()
+            }
         };
         let longest = Some(LONGEST_REPLAY_BYTES);
         let replica = Replica::open_among_peers(store, history, founders, opening, longest)?;
@@ -157,11 +166,29 @@ impl Archiving {
     }
 
     /// Adds all that the archive lacks (A1). Every other thread must have ended.
-    pub(crate) fn finish(&self) -> Result<(), NodeError> {
-        let Self { for_the_stop: archive, history, store, .. } = self;
+    ///
+    /// A folder without the marker gets its copies too, but may be a bare mount point. And unless the
+    /// validator `has_rejoined`, peers have not made up for a rebuild that failed.
+    pub(crate) fn finish(&self, has_rejoined: bool) -> Result<(), NodeError> {
+        let began = Instant::now();
+        let marked = self.for_the_stop.pinned().map(Arc::new);
+        self.fill(marked.as_ref().unwrap_or(&self.for_the_stop), began)?;
+        let failure = self.failed_rebuild.get().filter(|_| !has_rejoined);
+        let failure = failure.map(|it| format!("the rebuild at the start has failed: {it}"));
+        let doubt = marked.err().map(|it| it.to_string()).or(failure);
+        doubt.map_or(Ok(()), |it| Err(NodeError::Unarchived(it)))
+    }
+
+    /// Makes the archive end where the data folder does, whose blocks after `last` have been dropped.
+    pub(crate) fn end_at(&self, last: Height) -> Result<(), NodeError> {
+        self.finish(true)?;
+        Ok(self.archive.empty_endings_after(self.store.epoch(), last)?)
+    }
+
+    fn fill(&self, archive: &Arc<Archive>, began: Instant) -> Result<(), NodeError> {
+        let Self { history, store, .. } = self;
         let archiver = Archiver::for_a_stop(archive.clone(), history.clone(), store.clone());
-        let (began, failures) = (Instant::now(), AtomicUsize::new(0));
-        let reason = OnceLock::new();
+        let (failures, reason) = (AtomicUsize::new(0), OnceLock::new());
         let work = || {
             while archiver.is_behind() && failures.load(Relaxed) < MOST_FAILURES {
                 match archiver.step(began.elapsed()) {
@@ -183,7 +210,7 @@ impl Archiving {
                     drop(working);
                 });
             }
-            _ = all_ended.recv_timeout(STOP_TIMEOUT);
+            _ = all_ended.recv_timeout(STOP_TIMEOUT.saturating_sub(began.elapsed()));
             _ = reason.set(format!("it took longer than {} s", STOP_TIMEOUT.as_secs()));
             failures.store(MOST_FAILURES, Relaxed);
             archive.close();

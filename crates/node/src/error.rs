@@ -118,6 +118,12 @@ pub enum NodeError {
         .0.join(" and ")
     )]
     SpoiledArchive(Vec<String>),
+    /// [`accept_loss_and_drop_incomplete`](crate::accept_loss_and_drop_incomplete) would have to undo a cut.
+    #[error(
+        "the data folder has a cut at block {0}, inside a commit that is not complete. Move the data \
+         folder aside, and run this again, so that it goes by the archive"
+    )]
+    CutWithoutCommit(Height),
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Digest, Epoch, Epochs, Height};
+use tidewater_history::{Shelf, Table};
+use tidewater_ordering::{Anchor, Entry, Mark, Reach};
+use tidewater_protocol::{Digest, Epoch, Epochs, Height, Rank, Round};
 use tidewater_replica::Replica;
 use tidewater_signer::{Reply, Request};
-use tidewater_storage::Folder;
-use tidewater_validator::{Anchor, Mark};
+use tidewater_storage::{Folder, Store};
 
 use crate::accepted_loss::AcceptedLoss;
 use crate::archiving::Archiving;
+use crate::incomplete::{drop_incomplete, voting_record};
 use crate::node::open_store;
 use crate::setup::{Custody, Identity};
 use crate::{NodeConfig, NodeError};
@@ -32,7 +34,18 @@ pub fn accept_loss_without(
     without: &[String],
 ) -> Result<Epoch, NodeError> {
     rebuild(config)?;
-    reset_mark(config, newest, Occasion::Loss { without })
+    reset_mark(config, newest, Occasion::Loss { without, drops_incomplete: false })
+}
+
+/// The same, but the validator also gives up the blocks that it knows of and cannot supply. This is
+/// for members that have run together since the loss, and still lack some.
+pub fn accept_loss_and_drop_incomplete(
+    config: &NodeConfig,
+    newest: Digest,
+    without: &[String],
+) -> Result<Epoch, NodeError> {
+    rebuild(config)?;
+    reset_mark(config, newest, Occasion::Loss { without, drops_incomplete: true })
 }
 
 /// For keys that are known to have signed nothing since the handover `newest`, which began a new
@@ -42,7 +55,7 @@ pub fn begin_mark(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeErro
 }
 
 enum Occasion<'a> {
-    Loss { without: &'a [String] },
+    Loss { without: &'a [String], drops_incomplete: bool },
     NewProtocol,
 }
 
@@ -77,19 +90,49 @@ fn reset_mark(
         return Err(tidewater_storage::Error::Forked(seat.committee.root().height).into());
     }
     let accepted = match occasion {
-        Occasion::Loss { without } => Some(AcceptedLoss::new(&seat, without)?),
+        Occasion::Loss { without, .. } => Some(AcceptedLoss::new(&seat, without)?),
         Occasion::NewProtocol => None,
     };
-    if mark != Mark::entering(anchor) && mark.loss.is_none() {
+    if !mark.is_blank_since(anchor) && mark.loss.is_none() {
         custody.give_up_mark()?;
     }
     // This comes first, or a run that is cut short could let the validator sign without waiting.
-    accepted.iter().try_for_each(|it| it.store(config, &identity))?;
+    if let Some(accepted) = accepted {
+        accepted.entrust(&custody, &seat)?;
+        accepted.store(config, &identity)?;
+    }
+    if let Occasion::Loss { drops_incomplete: true, .. } = occasion {
+        let archiving = Archiving::exhausted(&config.archive, &identity, &store)?;
+        let last = drop_incomplete(&store, archiving.history.table(), seat.committee.root())?;
+        archiving.end_at(last)?;
+    }
     let mark = match mark_after(Request::Status)? {
         Mark { loss: Some(loss), .. } => mark_after(Request::AcceptLoss(loss, anchor))?,
         standing => standing,
     };
-    (mark == Mark::entering(anchor)).then_some(epoch).ok_or(NodeError::MarkStands)
+    if !mark.is_blank_since(anchor) {
+        return Err(NodeError::MarkStands);
+    }
+    if let Occasion::Loss { .. } = occasion {
+        // A folder that is restored or emptied after this must not answer the roll call (S11).
+        let reach = Reach { round: Round(0), certified: highest_rank(&store)? };
+        let entry = Entry { epoch, anchor, known_anchor: anchor, reach, ..Entry::default() };
+        mark_after(Request::Enter(entry.into()))?;
+    }
+    Ok(epoch)
+}
+
+/// That of the highest certificate of this epoch in the folder.
+fn highest_rank(store: &Store) -> Result<Rank, NodeError> {
+    let newest = store.votes()?.into_iter().rfind(|it| it.epoch == store.epoch());
+    let voted = newest.map(|it| voting_record(&it).sync_info.highest_rank());
+    // A start reads no commit beyond a gap.
+    let cut = Table::open(Shelf::new(store.disk(), 0)).newest().map(|it| it.last_height);
+    let (mut next, mut committed) = (cut.unwrap_or_default().max(store.root_height().next()), None);
+    while let Ok(Some(commit)) = store.commit_from(next, 0) {
+        (next, committed) = (commit.tip().height.next(), Some(commit.tip().rank()));
+    }
+    Ok(voted.max(committed).unwrap_or_default())
 }
 
 /// What the archive holds is not lost, even if it cannot be read just now.

@@ -9,7 +9,7 @@ use tidewater_protocol::Epochs;
 use tidewater_replica::{Cutter, Keeper, LogWriter, Prepared, Replica, VoteWriter};
 use tidewater_scheduler::Priority;
 use tidewater_storage::{Disk, Folder, Options, Store};
-use tidewater_validator::Contact;
+use tidewater_validator::{Contact, Readiness};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -66,7 +66,7 @@ impl Node {
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
-        identity.take_up_loss(config, &store, &*archiving.objects)?;
+        identity.take_up_loss(config, &store, &*archiving.objects, &custody)?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
             archiving.recover(&identity, &opening)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
@@ -144,9 +144,10 @@ impl Node {
         self.parts.turn.on_stop()?;
         self.parts.erase_retired_keys(&self.parts.seat());
         let (synced, archiving) = (self.parts.store.sync(), self.parts.archiving.clone());
+        let readiness = self.parts.queries.progress.borrow().status.readiness;
         // Clients and peers should turn elsewhere at once.
         drop((self.runtime, self.parts));
-        let archived = archiving.finish();
+        let archived = archiving.finish(readiness != Readiness::Starting);
         match synced {
             Err(error) if error.is_fatal() => Err(error.into()),
             _ => archived,

@@ -115,14 +115,28 @@ impl Parts {
 
     /// Why its operator should not count on a rebuild from the archive, as far as that is known (A6).
     pub(crate) fn archive_obstacle(&self) -> Option<&'static str> {
+        let governance = self.queries.reader.governance();
         let (seat, first_keys) = (self.seat(), self.identity.keyring.first().link_key());
+        // The ledger hands over before the seat does.
+        let is_retiring = governance.epoch() > seat.committee.epoch()
+            && seat.keys.place_in(governance.configuration()).is_none();
         match self.archiving.history.standing().reached_epoch() {
             None => Some("the archive lacks something that a rebuild needs"),
             Some(epoch) => {
-                (epoch < seat.committee.epoch() && seat.is_member() && seat.has_retired(first_keys))
+                let is_unarchived = epoch < seat.committee.epoch() && seat.has_retired(first_keys);
+                (seat.is_member() && (is_retiring || is_unarchived))
                     .then_some("the handover is not archived yet, so keep the old key file")
             }
         }
+    }
+
+    /// Whether a pending change gives this member's seat to other keys of this validator.
+    pub(crate) fn awaits_new_keys(&self) -> bool {
+        let (governance, own) =
+            (self.queries.reader.governance(), self.identity.keyring.link_keys());
+        let mut keys = governance.pending_key_changes().map(|it| it.member.link_key);
+        let seat = self.seat();
+        seat.is_member() && keys.any(|key| key != seat.keys.link_key() && own.contains(&key))
     }
 
     /// Who holds the whole history. A peer that is out of reach does not count, whatever it said.

@@ -22,6 +22,7 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
     let progress = parts.queries.progress.borrow();
     let (hindrance, is_stuck) = (progress.status.hindrance, progress.is_stuck());
     let (awaited, reception) = (progress.status.ordering.awaited.clone(), progress.reception);
+    let awaits_only_blocks = progress.status.ordering.awaits_only_blocks;
     drop(progress);
     let obstacle = match hindrance {
         _ if is_stuck => "stuck",
@@ -34,7 +35,11 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
         Some(Hindrance::Recovering) => {
             let members = &seat.committee.configuration().validators;
             let names = awaited.iter().filter_map(|it| Some(&*members.get(it.as_usize())?.name));
-            return Some(format!("recovering: it waits for {}", Vec::from_iter(names).join(", ")));
+            let what = if awaits_only_blocks { "blocks that are known to " } else { "" };
+            return Some(format!(
+                "recovering: it waits for {what}{}",
+                Vec::from_iter(names).join(", ")
+            ));
         }
         Some(Hindrance::MarkLost) => {
             "forgot: its mark is lost, so it waits for a quorum of the other members"

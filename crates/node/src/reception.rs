@@ -3,13 +3,17 @@
 //! Members that have left it out say nothing to it, and what those of a later epoch say is dropped.
 //! Any quorum without it includes one of any f others. So once f have spoken, there is no such quorum.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tidewater_links::Links;
-use tidewater_protocol::{Committee, SignerSet, ValidatorIndex};
+use tidewater_protocol::{Committee, SignerSet, Uptime, ValidatorIndex};
+use tidewater_validator::Input;
 
 /// Time for every member that runs to connect, or to pass a handover on.
 const CONNECTING_TIME: Duration = Duration::from_secs(3);
+/// For how long a message counts. Members send each other one at least every 5 s (C7).
+const MESSAGE_LIFETIME: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reception {
@@ -23,23 +27,34 @@ pub(crate) enum Reception {
 
 pub(crate) struct Listener {
     started: Instant,
-    heard: SignerSet,
+    /// When each peer last spoke, on its present connection.
+    heard: BTreeMap<ValidatorIndex, Uptime>,
 }
 
 impl Listener {
     pub(crate) fn new() -> Self {
-        Self { started: Instant::now(), heard: SignerSet::default() }
+        Self { started: Instant::now(), heard: BTreeMap::new() }
     }
 
-    pub(crate) fn on_message(&mut self, from: ValidatorIndex) {
-        self.heard.insert(from);
+    pub(crate) fn on_input(&mut self, now: Uptime, input: &Input) {
+        match input {
+            Input::Message { from, .. } => _ = self.heard.insert(*from, now),
+            // It may have started again, although its link never seemed to be down.
+            Input::Connected(peer) => _ = self.heard.remove(peer),
+            _ => {}
+        }
     }
 
-    /// Forgets peers whose links are down, and judges by the rest.
-    pub(crate) fn reception(&mut self, committee: &Committee, links: &Links) -> Reception {
+    /// Forgets peers that have fallen silent or whose links are down, and judges by the rest.
+    pub(crate) fn reception(
+        &mut self,
+        now: Uptime,
+        committee: &Committee,
+        links: &Links,
+    ) -> Reception {
         let connected = links.statistics().filter(|(_, link)| link.is_connected());
         let connected: SignerSet = connected.map(|(peer, _)| peer).collect();
-        self.heard = connected.iter().filter(|&peer| self.heard.contains(peer)).collect();
+        self.heard.retain(|&peer, at| connected.contains(peer) && now < *at + MESSAGE_LIFETIME);
         let spare = committee.size() - committee.quorum();
         if self.heard.len() >= spare {
             Reception::Usual

@@ -86,6 +86,8 @@ pub struct Status {
     pub has_forgotten: bool,
     /// The peers that have yet to show what they hold, after an accepted loss (S11).
     pub awaited: SignerSet,
+    /// Whether all of those have answered, so that only their blocks or batches are lacking.
+    pub awaits_only_blocks: bool,
     /// How many rounds have timed out, not counting those given up at the start (S6).
     pub failed_rounds: u64,
     /// How many bundles wait here for a block.

@@ -1,11 +1,12 @@
 //! What a validator learns from its peers once its operator has accepted a loss (S11).
 //!
 //! A quorum's answers prove nothing then, since all of that quorum may have forgotten. A final block
-//! may be left with a single member, so each must show what it holds.
+//! may be left with a single member, so each must show what it holds. It must supply that too: a
+//! pledge makes its certificates durable, and the others could not go on without their blocks.
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::{Rank, SignerSet, ValidatorIndex};
+use tidewater_protocol::{Height, Rank, SignerSet, ValidatorIndex};
 
 use crate::view::View;
 use crate::{Reach, SyncInfo};
@@ -14,11 +15,21 @@ use crate::{Reach, SyncInfo};
 pub(crate) struct RollCall {
     /// How far each peer that is called first said that it had come, and the rank of its final block.
     claims: BTreeMap<ValidatorIndex, Option<(Reach, Rank)>>,
+    /// Up to here, the blocks that its certificates prove are here with their batches.
+    pub held: Height,
 }
 
 impl RollCall {
     pub fn new(called: &SignerSet) -> Self {
-        Self { claims: called.iter().map(|peer| (peer, None)).collect() }
+        Self { claims: called.iter().map(|peer| (peer, None)).collect(), held: Height(0) }
+    }
+
+    pub fn calls_anybody(&self) -> bool {
+        !self.claims.is_empty()
+    }
+
+    pub fn have_all_answered(&self) -> bool {
+        self.claims.values().all(Option::is_some)
     }
 
     /// A peer that has forgotten sends none. Its archive may hold more than it could show.
@@ -28,12 +39,16 @@ impl RollCall {
         }
     }
 
-    /// The peers whose claims this validator has no proof of yet. Its first pledge syncs those proofs
-    /// and raises its mark, so a later start waits for nobody.
+    /// The peers whose claims this validator has no proofs or no blocks for yet. Its first pledge
+    /// syncs those proofs and raises its mark, so a later start waits for nobody.
     pub fn awaited(&self, view: &View) -> impl Iterator<Item = ValidatorIndex> {
         let ours = view.sync_info();
-        let is_proven = move |(reach, committed)| {
-            ours.reach().covers(reach) && ours.committed_rank() >= committed
+        let is_proven = move |(reach, committed): (Reach, Rank)| {
+            // A QC that is outranked may be on a longer branch, which counts for nothing.
+            let certified = reach.certified.height.min(ours.certified_rank().height);
+            ours.reach().covers(reach)
+                && ours.committed_rank() >= committed
+                && self.held >= certified.max(committed.height)
         };
         let open = self.claims.iter().take_while(|_| view.safety.has_blank_mark());
         open.filter(move |(_, claim)| !claim.is_some_and(is_proven)).map(|(&peer, _)| peer)

@@ -62,6 +62,11 @@ impl SyncInfo {
         self.committed.as_ref().map(|proof| proof.statement.0.rank()).unwrap_or_default()
     }
 
+    /// The higher of those two.
+    pub fn highest_rank(&self) -> Rank {
+        self.certified_rank().max(self.committed_rank())
+    }
+
     /// The rank of its final block, if it has no QC as high.
     pub(crate) fn uncertified_final(&self) -> Option<Rank> {
         Some(self.committed_rank()).filter(|rank| *rank > self.certified_rank())

@@ -32,15 +32,15 @@ pub fn take_up(
     table: &Table,
     archive: &Archive,
     founders: Arc<Committee>,
-) -> Result<(), Error> {
+) -> Result<Vec<String>, Error> {
     let Some(voted_in) = store.votes()?.iter().map(|it| it.epoch).max() else {
-        return take_up_all(store, table, archive, founders).map(drop);
+        return take_up_all(store, table, archive, founders);
     };
     let sealed_in = store.newest_seal().map_or(voted_in, |it| it.statement.epoch);
     if voted_in.max(sealed_in) > store.epoch() {
         take_handovers(store, archive, founders)?;
     }
-    Ok(())
+    Ok(Vec::new())
 }
 
 /// Adds to a folder what its archive holds beyond it, verified from `founders`. An archive that cannot

@@ -17,8 +17,8 @@ pub struct Desk {
     /// Held from a check until its sync.
     pub(crate) marks: Mutex<Marks>,
     retirements: Retirements,
-    /// The only network to serve, if its operator has named one.
-    network: Option<NetworkId>,
+    /// The only network to serve, if its operator has named one. Otherwise no key is erased.
+    pub(crate) network: Option<NetworkId>,
 }
 
 impl Desk {
@@ -64,6 +64,9 @@ impl Desk {
                         self.follow(step);
                     }
                     replies.push(Reply::Signatures(Vec::new()));
+                }
+                (Request::LeftOut, _) => {
+                    replies.push(Reply::LeftOut(self.marks.lock().left_out(network)?));
                 }
                 (_, None) => return Err(io::Error::other("a handover has retired these keys")),
                 (Request::Prove(message), Some(key)) => {
@@ -113,8 +116,7 @@ impl Desk {
 
     /// A failure would close the connection, and cost the votes of the next key.
     fn follow(&self, step: &Step) {
-        let own = self.network.or_else(|| self.marks.lock().only_network());
-        let retired = match self.retirements.follow(step, own) {
+        let retired = match self.retirements.follow(step, self.network) {
             Ok(retired) => retired,
             Err(reason) => return tracing::error!(%reason, "the signer refuses to erase a key"),
         };
@@ -138,6 +140,7 @@ impl Desk {
             Request::AcceptLoss(loss, anchor) => {
                 self.marks.lock().accept_loss(network, *loss, *anchor)?
             }
+            Request::LeaveOut(left_out) => self.marks.lock().leave_out(network, left_out)?,
             _ => unreachable!("it changes nothing"),
         }
         tracing::info!(?request, "the validator has asked for a change");

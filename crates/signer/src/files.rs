@@ -9,6 +9,7 @@ use rustix::process::{getegid, getgroups};
 use tidewater_protocol::{Genesis, NetworkId};
 
 pub(crate) const MARK_FILE: &str = "signer.mark";
+const GENESIS_FILE: &str = "genesis.json";
 
 /// Fails unless a key file is for its owner alone, or is root's and lets a group of this process
 /// read it. That is how a container gets its secrets.
@@ -24,9 +25,21 @@ pub fn check_private(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Tells the signer of a folder which network is its own.
+pub fn name_network(folder: &Path, genesis: &Genesis) -> io::Result<()> {
+    let path = folder.join(GENESIS_FILE);
+    let new = path.with_added_extension("new");
+    let write = || {
+        fs::write(&new, genesis.to_json())?;
+        File::open(&new)?.sync_all()?;
+        fs::rename(&new, &path).and_then(|()| sync_name(&path))
+    };
+    write().map_err(blame(&path))
+}
+
 /// The network of the genesis that an operator has put in a signer's folder.
 pub(crate) fn named_network(folder: &Path) -> io::Result<Option<NetworkId>> {
-    let path = folder.join("genesis.json");
+    let path = folder.join(GENESIS_FILE);
     let read = || Genesis::from_json(&fs::read_to_string(&path)?).map_err(io::Error::other);
     let genesis = fs::exists(&path)?.then(read).transpose().map_err(blame(&path))?;
     Ok(genesis.map(|it| it.network()))

@@ -22,6 +22,7 @@
 mod desk;
 mod files;
 mod keys;
+mod left_out;
 mod link;
 mod mark_file;
 mod marks;
@@ -30,8 +31,9 @@ mod server;
 mod wire;
 
 pub use desk::Desk;
-pub use files::check_private;
+pub use files::{check_private, name_network};
 pub use keys::Keys;
+pub use left_out::LeftOut;
 pub use link::{Caller, Link, Queue, call_once};
 pub use marks::Marks;
 pub use retirement::Step;

@@ -40,7 +40,9 @@ impl MarkFile {
     pub(crate) fn write(&mut self, value: &impl BorshSerialize) -> io::Result<()> {
         let (sequence, body) = (self.sequence + 1, codec::encode(value));
         let mut slot = codec::encode(&(checksum_of(self.secret, sequence, &body), sequence, body));
-        assert!(slot.len() <= SLOT_BYTES, "the marks must fit in a slot");
+        if slot.len() > SLOT_BYTES {
+            return Err(blame(&self.path)(io::Error::other("the value is too large")));
+        }
         slot.resize(SLOT_BYTES, 0);
         let offset = |sequence| sequence % 2 * SLOT_BYTES as u64;
         let write = || {

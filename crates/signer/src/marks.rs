@@ -9,6 +9,7 @@ use tidewater_protocol::{Digest, NetworkId, Timestamp};
 
 use crate::Keys;
 use crate::files::MARK_FILE;
+use crate::left_out::{LeftOut, LeftOutFile};
 use crate::mark_file::{self, MarkFile};
 
 /// Keys serve a second network only if one is founded again.
@@ -35,6 +36,7 @@ impl Record {
 /// The marks of one validator's keys.
 pub struct Marks {
     file: MarkFile,
+    left_out: LeftOutFile,
     synced: Record,
     newest: Record,
     /// Names every loss that this process finds. What was signed during an earlier one is unknown.
@@ -60,7 +62,7 @@ impl Marks {
         for (_, mark) in newest.marks.iter_mut().filter(|(_, mark)| mark.loss.is_some()) {
             *mark = mark.lost(loss);
         }
-        Ok(Self { file, synced, newest, loss })
+        Ok(Self { file, left_out: LeftOutFile::of(folder, keys), synced, newest, loss })
     }
 
     /// Gives a new signer's folder the marks in `file`, which a validator wrote with the secret
@@ -80,11 +82,6 @@ impl Marks {
             None if self.newest.lists_all => Mark::default(),
             None => Mark::default().lost(self.loss),
         }
-    }
-
-    /// The network in which the keys have voted, if there is just one.
-    pub(crate) fn only_network(&self) -> Option<NetworkId> {
-        if let [(network, _)] = self.newest.marks[..] { Some(network) } else { None }
     }
 
     /// Nothing may be said that rests on `mark`, until [`Self::sync`] has succeeded.
@@ -123,6 +120,19 @@ impl Marks {
             self.set(network, Mark::entering(anchor))?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::accept_loss`], it needs the consent of the signer's operator.
+    pub(crate) fn leave_out(&mut self, network: NetworkId, left_out: &LeftOut) -> io::Result<()> {
+        let mark = self.get(network);
+        if mark.loss.is_none() && !mark.is_blank_since(mark.anchor) {
+            return Err(io::Error::other("it still has its mark"));
+        }
+        self.left_out.write(left_out)
+    }
+
+    pub(crate) fn left_out(&self, network: NetworkId) -> io::Result<Option<LeftOut>> {
+        Ok(self.left_out.read()?.filter(|it| self.get(network).epoch <= it.epoch))
     }
 
     pub(crate) fn sync(&mut self) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::{fs, io};
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use tidewater_links::{Line, LineEnd};
-use tidewater_protocol::LinkKey;
+use tidewater_protocol::{LinkKey, NetworkId};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
@@ -35,8 +35,23 @@ pub struct Server {
 impl Server {
     /// Runs the signer of a folder.
     pub fn open(folder: &Path, address: SocketAddr) -> io::Result<Self> {
-        let (server, path) =
-            (Self::start(Desk::open(folder)?, address)?, folder.join(ADDRESS_FILE));
+        Self::open_for(None, folder, address)
+    }
+
+    /// The same, for `network` if that is given, whatever the folder names.
+    pub fn open_for(
+        network: Option<NetworkId>,
+        folder: &Path,
+        address: SocketAddr,
+    ) -> io::Result<Self> {
+        let mut desk = Desk::open(folder)?;
+        desk.network = network.or(desk.network);
+        if desk.network.is_none() {
+            tracing::warn!(
+                "this signer erases no retired key; put your genesis.json in its folder, and restart it"
+            );
+        }
+        let (server, path) = (Self::start(desk, address)?, folder.join(ADDRESS_FILE));
         // A full disk must not keep a signer down. Only other processes need this file.
         if address.port() == 0
             && let Err(error) = fs::write(&path, server.address.to_string()).map_err(blame(&path))

@@ -13,7 +13,7 @@ use tidewater_protocol::{Epoch, Kind, LinkKey, NetworkId, Signature, ValidatorPu
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 
-use crate::Step;
+use crate::{LeftOut, Step};
 
 pub(crate) const PURPOSE: [u8; 32] = *b"tidewater signer link, version 1";
 /// Either end gives a connection up that has been silent for so long.
@@ -40,6 +40,10 @@ pub enum Request {
     Follow(Step),
     /// The operator has decided to end this loss of the mark, and to go on from this handover.
     AcceptLoss(u64, Anchor),
+    /// Remember whom that decision leaves out. This comes before it.
+    LeaveOut(LeftOut),
+    /// Tell who is left out.
+    LeftOut,
 }
 
 /// What a signer answers.
@@ -53,6 +57,8 @@ pub enum Reply {
     Proof(ValidatorPublicKey, Signature),
     /// Why the signer cannot go on. It closes the connection.
     Failure(#[borsh(deserialize_with = "codec::read_text")] String),
+    /// Who is left out, unless the mark is beyond that epoch.
+    LeftOut(Option<LeftOut>),
 }
 
 /// What a signer holds.
@@ -70,7 +76,7 @@ impl Reply {
         match self {
             Self::Status(_, signature) => Vec::from_iter(signature),
             Self::Signatures(signatures) => signatures,
-            Self::Proof(..) | Self::Failure(_) => Vec::new(),
+            Self::Proof(..) | Self::Failure(_) | Self::LeftOut(_) => Vec::new(),
         }
     }
 }

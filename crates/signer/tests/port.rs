@@ -252,3 +252,13 @@ fn no_height_is_attested_that_the_network_has_not_reached() {
         assert!(!signer.signs(OWN, message), "a false statement is signed");
     });
 }
+
+#[test]
+fn a_signer_that_has_not_been_told_its_network_erases_no_key() {
+    let mut signer = Signer::start_untold();
+    let real = std::mem::replace(&mut signer.network, found("invented"));
+    signer.ask(OWN, Request::Enter(Entry::default().into())).unwrap();
+    signer.retire(OWN, OWN);
+    signer.network = real;
+    assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
+}

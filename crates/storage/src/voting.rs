@@ -85,6 +85,15 @@ impl VotingLog {
         Ok(())
     }
 
+    /// Leaves only `entries`, for an operator who gives up what was signed.
+    pub fn replace(&mut self, entries: Vec<VotingEntry>) -> Result<(), Error> {
+        let count = self.files.len();
+        self.writer = None;
+        self.append(entries)?;
+        self.files.drain(..count).try_for_each(|it| self.volume.remove(&file_name(it.number)))?;
+        self.volume.sync_names()
+    }
+
     /// Removes the oldest files, as far as `committed` makes them needless.
     ///
     /// That commit must be durable. The newest entry is kept whatever its height.

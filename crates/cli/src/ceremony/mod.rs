@@ -89,6 +89,10 @@ pub struct Firm {
 }
 
 impl Firm {
+    pub fn signer_folder(&self) -> PathBuf {
+        self.dir.join(signer::FOLDER)
+    }
+
     /// Makes its keys and settings, and a public file of this name with what `sign` makes of them.
     pub fn set_up<T: Serialize>(
         self,
@@ -103,7 +107,7 @@ impl Firm {
         ensure!(is_url, "--client-url must begin with https:// or http://");
         let mut config = NodeConfig::default();
         config.peers.listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
-        let signer = self.dir.join(signer::FOLDER);
+        let signer = self.signer_folder();
         config.signer = self.signer_address.map(SignerConfig::Address);
         config.peers.seeds = seeds;
         let paths = [&config.keys, &"node.toml".into(), &file_name.into()];

@@ -62,14 +62,21 @@ pub struct AcceptLoss {
     /// this command with the same names. Without this option, the validator waits for all.
     #[arg(long, value_name = "NAME", num_args = 1..)]
     without: Vec<String>,
+    /// Also give up the blocks that this validator knows of and cannot supply. Use this only once
+    /// `/ready` goes on saying that blocks are lacking, and then at every member.
+    #[arg(long)]
+    drop_incomplete: bool,
 }
 
 impl AcceptLoss {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         let mut config = NodeConfig::read(&self.config)?;
         let _old_files = super::upgrade::before_start(&mut config)?;
-        let epoch =
-            tidewater_node::accept_loss_without(&config, self.newest_handover, &self.without)?;
+        let accept = match self.drop_incomplete {
+            true => tidewater_node::accept_loss_and_drop_incomplete,
+            false => tidewater_node::accept_loss_without,
+        };
+        let epoch = accept(&config, self.newest_handover, &self.without)?;
         let members =
             if self.without.is_empty() { "every member" } else { "every remaining member" };
         let text = format!(

@@ -209,7 +209,9 @@ impl ChangeKeys {
                     Some(SignerConfig::Folder(folder)) => folder.clone(),
                     _ => path.with_file_name(signer::FOLDER),
                 };
-                keys.entrust_new(&folder)?.write(path)?;
+                let kept = keys.entrust_new(&folder)?;
+                tidewater_signer::name_network(&folder, &self.connection.chain.genesis.read()?)?;
+                kept.write(path)?;
                 output::note(format_args!("{}  {}\n", folder.display(), signer::ADVICE));
                 if settings.signer.is_none() {
                     output::note(format_args!("{}\n", signer::ADD_ADDRESS));

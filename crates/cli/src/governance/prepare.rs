@@ -36,11 +36,12 @@ impl Apply {
                 genesis.validators.iter().take(DEFAULT_SEEDS).map(|it| it.peer_address.clone()),
             );
         }
-        let network = genesis.network();
+        let (network, signer) = (genesis.network(), self.firm.signer_folder());
         self.firm.set_up("application.json", seeds, output, |member, keys| {
             let key = keys.voting_key().expect("the keys have just been made");
             Applicant::new(network, member, &key, &keys.declaring_key())
         })?;
+        tidewater_signer::name_network(&signer, &genesis)?;
         Ok(Ending::Success)
     }
 }

@@ -26,17 +26,45 @@ fn wait_for_readiness(folder: &Folder, member: usize, readiness: &str) {
     crate::signers::wait_for(folder, settings.to_str().unwrap(), readiness);
 }
 
+fn copy(folder: &Folder, from: String, to: String) {
+    let paths = [format!("{from}/."), to].map(|it| folder.path(it));
+    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+}
+
+/// Members 0 and 1 are restored, and get new signers. Member 2 is down then, and 3 starts only now.
+#[test]
+fn s10_second_signers_for_images_from_the_upgrade_give_no_second_receipt() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    for member in 0..4 {
+        forget_creation_of_mark(&folder, member);
+        copy(&folder, format!("localnet/validator-{member}"), format!("image-{member}"));
+        give_signer(&folder, member);
+    }
+    let pay_with = |members: [usize; 3], amount: u32| {
+        let _nodes = members.map(|member| start(&folder, member));
+        members.into_iter().for_each(|member| wait_for_at(6800, "ready", member));
+        let send = format!("--json send --from {ALICE} --to {BOB} --amount {amount}");
+        folder.run(&send).json(0)["receipt"]["inclusion"]["entry"]["position"].as_u64().unwrap()
+    };
+    let first = pay_with([0, 1, 2], 1);
+    for member in 0..2 {
+        fs::remove_dir_all(home(&folder, member, "")).unwrap();
+        fs::remove_dir_all(folder.path(format!("signer-{member}"))).unwrap();
+        copy(&folder, format!("image-{member}"), format!("localnet/validator-{member}"));
+        give_signer(&folder, member);
+    }
+    tidewater_testkit::expect_failure("recovery-1", "two receipts", || {
+        assert_ne!(pay_with([0, 1, 3], 2), first, "one position has two receipts");
+    });
+}
+
 /// The images are written over the very files, so nothing about the old marks gives them away.
 #[test]
 fn s10_upgraded_members_restart_together_and_their_images_from_the_upgrade_never_vote() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
-    let copy = |from: String, to: String| {
-        let paths = [format!("{from}/."), to].map(|it| folder.path(it));
-        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
-    };
     for member in 0..3 {
         forget_creation_of_mark(&folder, member);
-        copy(format!("localnet/validator-{member}"), format!("image-{member}"));
+        copy(&folder, format!("localnet/validator-{member}"), format!("image-{member}"));
         assert_refuses_to_start(&folder, member);
         give_signer(&folder, member);
     }
@@ -49,7 +77,7 @@ fn s10_upgraded_members_restart_together_and_their_images_from_the_upgrade_never
         for name in ["data", "archive"] {
             fs::remove_dir_all(home(&folder, member, name)).unwrap();
         }
-        copy(format!("image-{member}"), format!("localnet/validator-{member}"));
+        copy(&folder, format!("image-{member}"), format!("localnet/validator-{member}"));
         assert_refuses_to_start(&folder, member);
         give_signer(&folder, member);
         let _node = start(&folder, member);

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewater_protocol::{BatchDigest, Block, CertifiedSeal, Cut, CutNumber, Height, Timestamp};
+use tidewater_protocol::{
+    BatchDigest, Block, CertifiedSeal, Cut, CutNumber, Epoch, Height, Timestamp,
+};
 use tidewater_storage::{Error, Store, Uncommitted, VotingHistory};
 
 use super::{Archive, GROUP_CUTS, Item};
@@ -66,6 +68,18 @@ impl Contents {
 }
 
 impl Archive {
+    /// Empties the endings of `epoch` that go beyond block `last`, so that no rebuild takes up what
+    /// has been dropped. An archive need not let them be deleted.
+    pub fn empty_endings_after(&self, epoch: Epoch, last: Height) -> Result<(), Error> {
+        let is_void = |(height, name): &(_, String)| {
+            *height > last && Self::epoch_of_ending(name) == Some(epoch)
+        };
+        self.endings()?
+            .into_iter()
+            .filter(is_void)
+            .try_for_each(|(_, name)| self.put_items(&name, []))
+    }
+
     pub(super) fn contents_of(&self, ending: &str) -> Result<Contents, Error> {
         let mut contents = Contents::default();
         for item in self.items(ending) {

@@ -249,7 +249,8 @@ impl Archive {
         Ok(!self.list("")?.is_empty() || root.list("")?.iter().any(|it| it.name == self.prefix))
     }
 
-    fn pinned(&self) -> Result<Self, Error> {
+    /// The archive as it is mounted now. It fails unless this is the place that the operator has marked.
+    pub fn pinned(&self) -> Result<Self, Error> {
         let objects = self.objects.clone().pin().map_err(|error| failed("rely on", "", &error))?;
         Ok(self.on(objects))
     }

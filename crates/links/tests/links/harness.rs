@@ -112,6 +112,7 @@ pub fn configs<const N: usize>() -> [Config; N] {
         Config {
             network: [7; 32],
             roster: Roster {
+                left_out: Default::default(),
                 epochs: Epochs::new(TestNetwork::new(N).committee),
                 me: ValidatorIndex(index),
                 secret_key: [index as u8; 32],

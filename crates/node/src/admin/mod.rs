@@ -95,11 +95,15 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
 
 /// Succeeds while this validator is a complete copy of the log. A ready one may not be.
 async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
+    // The network may have handed over already, and the operator be about to drop the old keys (A5).
+    let (backend, asked_at) = (NodeBackend(admin.parts.clone()), admin.parts.clock.now().uptime);
+    let is_current = !admin.clone().read(|admin| admin.parts.awaits_new_keys()).await
+        || backend.confirm_current(asked_at).await.is_ok();
     let read = |admin: &Admin| (admin.parts.history(), admin.parts.archive_obstacle());
     let (history, archive_obstacle) = admin.read(read).await;
     let obstacle = match history.refill_blocks {
         0 | 1 if let Some(obstacle) = archive_obstacle => format!("archiving: {obstacle}\n"),
-        _ if history.is_whole => return (StatusCode::OK, "whole\n".into()),
+        _ if history.is_whole && is_current => return (StatusCode::OK, "whole\n".into()),
         0 => "catching up\n".into(),
         blocks => format!("refilling: {blocks} blocks left\n"),
     };

@@ -52,7 +52,9 @@ async fn take_turn(admin: &Arc<Admin>) -> Result<String, String> {
     let staying =
         ask_peers(&parts, next).await.ok_or_else(|| match parts.history().awaits_reviews {
             true => "the other members are reading their copies, so ask again",
-            false => "too few members stay, as when it is another's turn",
+            false => {
+                "too few members stay, as when it is another's turn, or a link between two is down"
+            }
         })?;
     // From here on it declares nothing. But it may just have, for an amendment that came meanwhile.
     if !next_quorum(admin, committee).await?.is_met_by(&staying) {

@@ -5,10 +5,10 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Applicant, Member, NetworkId};
+use tidewater_protocol::{Applicant, Genesis, Member, NetworkId};
 use tidewater_signer::{Caller, Reply, Request, Server, call_once};
 
-use super::files::FileError;
+use super::files::{FileError, parse_file};
 use super::{NodeConfig, SignerConfig, ValidatorKeys, rehearsal};
 use crate::NodeError;
 
@@ -21,7 +21,7 @@ enum Place {
     /// With a signer at this address.
     Remote(String),
     /// With the signer of a test network's folder, which runs here unless it runs elsewhere.
-    Folder(PathBuf, Mutex<Option<Server>>),
+    Folder(PathBuf, NetworkId, Mutex<Option<Server>>),
     /// In the key file, where nothing signs with it.
     Nowhere,
 }
@@ -39,7 +39,9 @@ impl Custody {
         let place = match (&setting, keys.has_signer()) {
             (Some(SignerConfig::Address(address)), true) => Place::Remote(address.clone()),
             (Some(SignerConfig::Folder(folder)), true) => {
-                Place::Folder(folder.clone(), host(folder).map_err(NodeError::Signer)?.into())
+                let network = parse_file(&config.genesis, Genesis::from_json)?.network();
+                let hosted = host(folder, network).map_err(NodeError::Signer)?;
+                Place::Folder(folder.clone(), network, hosted.into())
             }
             (None, false) => return Err(NodeError::NoSigner),
             (None, true) => {
@@ -73,10 +75,10 @@ impl Custody {
         match &self.0 {
             Place::Remote(address) => Ok(address.clone()),
             Place::Nowhere => Err(io::Error::other("none has been set up")),
-            Place::Folder(folder, hosted) => {
+            Place::Folder(folder, network, hosted) => {
                 let mut hosted = hosted.lock();
                 if hosted.is_none() {
-                    *hosted = host(folder)?;
+                    *hosted = host(folder, *network)?;
                 }
                 let own = hosted.as_ref().map(|server| Ok(server.address().to_string()));
                 own.unwrap_or_else(|| Server::address_in(folder))
@@ -88,7 +90,7 @@ impl Custody {
     pub(crate) fn give_up_mark(&self) -> Result<(), NodeError> {
         let done = match &self.0 {
             Place::Remote(_) | Place::Nowhere => None,
-            Place::Folder(_, hosted) => hosted.lock().as_ref().map(Server::give_up_marks),
+            Place::Folder(.., hosted) => hosted.lock().as_ref().map(Server::give_up_marks),
         };
         done.ok_or(NodeError::MarkStands)?.map_err(NodeError::Signer)
     }
@@ -147,8 +149,8 @@ impl Custody {
 }
 
 /// Runs the signer of a folder, unless another process does.
-fn host(folder: &Path) -> io::Result<Option<Server>> {
-    match Server::open(folder, ANY_LOCAL_PORT) {
+fn host(folder: &Path, network: NetworkId) -> io::Result<Option<Server>> {
+    match Server::open_for(Some(network), folder, ANY_LOCAL_PORT) {
         Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(None),
         opened => opened.map(Some),
     }

@@ -67,13 +67,21 @@ impl Identity {
         Ok((Self { genesis, founders, keyring, loss }, opening))
     }
 
-    /// Recalls an accepted loss, if the data folder has been emptied since.
+    /// Recalls an accepted loss, if the data folder has been emptied or restored since.
     pub(crate) fn take_up_loss(
         &mut self,
         config: &NodeConfig,
         store: &Store,
         archive: &dyn Objects,
+        custody: &Custody,
     ) -> Result<(), NodeError> {
+        let seat = self.seat_in(Epochs::assume(self.founders.clone(), store.handovers()));
+        if let Some(loss) = AcceptedLoss::recall(custody, &seat)
+            && self.loss.as_ref() != Some(&loss)
+        {
+            loss.write(&config.data)?;
+            self.loss = Some(loss);
+        }
         if self.loss.is_none() && store.votes().is_ok_and(|it| it.is_empty()) {
             self.loss = AcceptedLoss::take_up(config, self, archive)?;
         }

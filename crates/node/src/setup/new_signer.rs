@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use tidewater_protocol::Digest;
-use tidewater_signer::{Keys, Marks};
+use tidewater_protocol::{Digest, Genesis};
+use tidewater_signer::{Keys, Marks, name_network};
 
-use super::files::{FileError, InFile};
+use super::files::{FileError, InFile, parse_file};
 use super::{NodeConfig, SignerConfig, ValidatorKeys, keyring, rehearsal};
 use crate::NodeError;
 
@@ -31,6 +31,11 @@ pub fn set_up_signer(
     }
     let _stopped =
         config.data.exists().then(|| tidewater_storage::Folder::open(&config.data)).transpose()?;
+    let genesis = config
+        .genesis
+        .exists()
+        .then(|| parse_file(&config.genesis, Genesis::from_json))
+        .transpose()?;
     keyring::Keyring::read(&config.keys)?;
     let paths = keyring::list(&config.keys);
     let all = paths.iter().map(|path| ValidatorKeys::read(path)).collect::<Result<Vec<_>, _>>()?;
@@ -56,6 +61,7 @@ pub fn set_up_signer(
         }
         _ => ValidatorKeys::entrust(&all, folder)?,
     };
+    genesis.iter().try_for_each(|it| name_network(folder, it)).map_err(NodeError::Signer)?;
     let secret = Digest::of("local signer", &all[0].storage_secret());
     Marks::inherit(folder, &signer, &mark, secret).map_err(NodeError::Signer)?;
     for (keys, path) in all.iter().zip(&paths) {

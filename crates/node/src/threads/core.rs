@@ -229,11 +229,9 @@ impl<'a> Core<'a> {
     }
 
     fn step(&mut self, input: Input, hold: Hold) {
-        if let Input::Message { from, .. } = &input {
-            self.listener.on_message(*from);
-        }
         let mut actions = std::mem::take(&mut self.actions);
         let now = self.parts.clock.on_input(&input, &self.seat, &mut actions);
+        self.listener.on_input(now.uptime, &input);
         self.machine.handle(now, input, &mut actions);
         for action in actions.drain(..) {
             self.tracer.on_action(now.uptime, &action, &self.parts.metrics);
@@ -320,8 +318,7 @@ impl<'a> Core<'a> {
         }
         let (committee, is_member) = (&self.seat.committee, self.seat.is_member());
         let is_too_old = TooOld::for_epoch(committee, self.machines.newest_version).is_some();
-        // It is asked in any case, so that it sees every link that goes down.
-        let judged = self.listener.reception(committee, &self.parts.links);
+        let judged = self.listener.reception(now, committee, &self.parts.links);
         let is_exempt = status.readiness.is_caught_up() || !is_member || is_too_old;
         let reception = if is_exempt { Reception::Usual } else { judged };
         self.progress.send_replace(Progress::new(status, is_member, reception));

@@ -2,10 +2,14 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_client::Lookup;
-use tidewater_node::{Hooks, NodeError, accept_loss, accept_loss_without};
+use tidewater_node::{
+    Hooks, NodeError, accept_loss, accept_loss_and_drop_incomplete, accept_loss_without,
+};
 use tidewater_ordering::Message::Pong;
 use tidewater_protocol::{Now, Transfer, Uptime};
 use tidewater_storage::Error::Forked;
@@ -67,6 +71,13 @@ fn after_a_loss_of(
     (testnet, last)
 }
 
+fn of_version_5() -> Testnet {
+    let mut testnet = Testnet::write(4);
+    testnet.genesis.version = 5;
+    fs::write(&testnet.configs[0].genesis, testnet.genesis.to_json()).unwrap();
+    testnet
+}
+
 fn start_without_member_0(testnet: &mut Testnet) {
     for index in OTHERS {
         let absent = ["validator-0".into()];
@@ -111,6 +122,27 @@ fn s11_a_member_that_has_forgotten_counts_only_once_it_has_taken_up_its_archive(
     for index in OTHERS {
         accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
     }
+    (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+    testnet.wait_for_readiness(0, crate::forgetting::BEHIND_MARK);
+    std::thread::sleep(Duration::from_secs(3));
+    testnet.wait_for_readiness(1, "recovering: it waits for validator-0");
+
+    testnet.nodes[0] = None;
+    accept_loss(&config, testnet.genesis.hash()).unwrap();
+    testnet.start_the_rest();
+    wait_until("all have it", || (0..4).all(|index| has_receipt(&testnet, index, &archived)));
+}
+
+#[test]
+fn s11_nor_does_one_count_that_is_restored_after_it_has_accepted_the_loss() {
+    let mut testnet = Testnet::running(4);
+    let (config, backup) = (testnet.configs[0].clone(), testnet.folder.path().join("backup"));
+    testnet.stop(0);
+    crate::forgetting::copy_folder(&config.data, &backup);
+    let (mut testnet, archived) = after_a_loss(testnet, 5);
+    testnet.configs.iter().for_each(|it| _ = accept_loss(it, testnet.genesis.hash()).unwrap());
+    fs::remove_dir_all(&config.data).unwrap();
+    fs::rename(backup, &config.data).unwrap();
     (0..4).for_each(|index| testnet.start(index, Hooks::default()));
     testnet.wait_for_readiness(0, crate::forgetting::BEHIND_MARK);
     std::thread::sleep(Duration::from_secs(3));
@@ -178,10 +210,7 @@ fn g15_a_later_rebuild_does_not_revive_abandoned_blocks_that_turn_up_in_the_arch
 
 #[test]
 fn h11_before_version_6_a_member_stays_left_out_through_wipes_and_gives_no_void_receipt() {
-    let mut testnet = Testnet::write(4);
-    testnet.genesis.version = 5;
-    fs::write(&testnet.configs[0].genesis, testnet.genesis.to_json()).unwrap();
-    let (mut testnet, void) = after_a_loss(testnet, 60);
+    let (mut testnet, void) = after_a_loss(of_version_5(), 60);
     go_on_without_member_0(&mut testnet);
     testnet.start(0, Hooks::default());
     assert!(!has_receipt(&testnet, 0, &void) && testnet.pay(0, &void).is_err());
@@ -195,6 +224,84 @@ fn h11_before_version_6_a_member_stays_left_out_through_wipes_and_gives_no_void_
         OTHERS.into_iter().for_each(|index| _ = pay(&testnet, index));
         wait_until("it is left out", || testnet.admin(0, "/ready").1.starts_with("left out"));
     }
+}
+
+#[test]
+fn h11_a_member_that_is_restored_from_before_the_loss_still_leaves_the_other_out() {
+    let (mut testnet, void) = after_a_loss(of_version_5(), 60);
+    let home = testnet.configs[1].data.parent().unwrap().to_owned();
+    let (image, mut copy) = (home.with_extension("image"), Command::new("cp"));
+    assert!(copy.arg("-a").args([&home, &image]).status().unwrap().success());
+    go_on_without_member_0(&mut testnet);
+    pay(&testnet, 1);
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    fs::remove_dir_all(&home).unwrap();
+    fs::rename(image, home).unwrap();
+    (0..2).for_each(|index| testnet.start(index, Hooks::default()));
+    std::thread::sleep(Duration::from_secs(4));
+    assert!(!has_receipt(&testnet, 1, &void), "it has taken the abandoned blocks");
+    (2..4).for_each(|index| testnet.start(index, Hooks::default()));
+    OTHERS.into_iter().for_each(|index| _ = pay(&testnet, index));
+}
+
+#[test]
+fn h11_the_holder_of_a_lost_handover_harms_nobody_if_it_returns_before_the_new_epoch() {
+    let (mut testnet, void) = after_a_loss_of(Testnet::write(4), 1, 5);
+    OTHERS.into_iter().for_each(|index| fs::remove_file(testnet.mark_path(index)).unwrap());
+    testnet.start(0, Hooks::default());
+    let lost = testnet.wait_for_handover(0, 1);
+    for index in OTHERS {
+        let absent = ["validator-0".into()];
+        accept_loss_without(&testnet.configs[index], testnet.genesis.hash(), &absent).unwrap();
+        testnet.start(index, Hooks::default());
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    for index in OTHERS {
+        assert_ne!(testnet.wait_for_handover(index, 1), lost, "it has taken the lost handover");
+        pay(&testnet, index);
+        assert!(!has_receipt(&testnet, index, &void));
+    }
+}
+
+/// It stands still while the test keeps the lock, and so sees no link go down.
+struct Pausable(Box<dyn Machine>, Arc<Mutex<()>>);
+
+impl Machine for Pausable {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
+        drop(self.1.lock());
+        self.0.handle(now, input, actions);
+    }
+
+    fn next_wake(&self) -> Uptime {
+        self.0.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.0.status()
+    }
+}
+
+#[test]
+fn h11_a_member_that_is_left_out_notices_although_it_saw_no_link_go_down() {
+    let (mut testnet, pause) = (of_version_5(), Arc::new(Mutex::new(())));
+    let lock = pause.clone();
+    let machine = Box::new(move |honest, _: &_, _| Box::new(Pausable(honest, lock.clone())) as _);
+    testnet.start(0, Hooks { machine, ..Hooks::default() });
+    testnet.start_the_rest();
+    let void = pay(&testnet, 0);
+    let paused = pause.lock();
+    std::thread::sleep(Duration::from_secs(1));
+    for index in OTHERS {
+        testnet.nodes[index] = None;
+        testnet.wipe(index);
+    }
+    go_on_without_member_0(&mut testnet);
+    wait_until("its links are up again", || {
+        OTHERS.iter().all(|&it| testnet.metric(it, "tidewater_peer_up{peer=\"0\"}") == Some(1.0))
+    });
+    drop(paused);
+    wait_until("it is left out", || testnet.admin(0, "/ready").1.starts_with("left out"));
+    assert!(!has_receipt(&testnet, 0, &void), "it gives a void receipt");
 }
 
 #[test]
@@ -223,14 +330,14 @@ fn a_loss_is_accepted_only_without_other_members_and_only_if_a_quorum_is_left() 
     }
 }
 
-/// As if it died as soon as it had answered the roll call.
-struct OnlyPongs(Box<dyn Machine>);
+/// As if it died as soon as it had sent the chosen messages.
+struct SendsOnly(Box<dyn Machine>, fn(&Message) -> bool);
 
-impl Machine for OnlyPongs {
+impl Machine for SendsOnly {
     fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
         self.0.handle(now, input, actions);
         actions.retain(|action| match action {
-            Action::Send { message, .. } => matches!(message, Message::Ordering(Pong(_))),
+            Action::Send { message, .. } => self.1(message),
             _ => true,
         });
     }
@@ -244,22 +351,100 @@ impl Machine for OnlyPongs {
     }
 }
 
-#[test]
-fn s11_the_members_can_go_on_without_one_that_dies_before_its_blocks_are_fetched() {
+fn go_on_without_a_member_that_dies(has_sent: fn(&Message) -> bool) {
     let (mut testnet, _) = after_a_loss(Testnet::write(4), 5);
-    let machine = Box::new(|honest, _: &_, _| Box::new(OnlyPongs(honest)) as Box<dyn Machine>);
+    let machine = Box::new(move |honest, _: &_, _| Box::new(SendsOnly(honest, has_sent)) as _);
     testnet.start(0, Hooks { machine, ..Hooks::default() });
     for index in OTHERS {
         accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
     }
-    let read_mark = |testnet: &Testnet| fs::read(testnet.mark_path(1)).unwrap();
-    let blank = read_mark(&testnet);
     OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
-    wait_until("one has signed", || read_mark(&testnet) != blank);
+    wait_until("all have reached it", || {
+        OTHERS.iter().all(|&it| testnet.metric(it, "tidewater_peer_up{peer=\"0\"}") == Some(1.0))
+    });
+    // Time to sign and to store all that they would.
+    std::thread::sleep(Duration::from_secs(5));
+    testnet.stop(1);
     testnet.nodes.iter_mut().for_each(|node| *node = None);
     start_without_member_0(&mut testnet);
     std::thread::sleep(Duration::from_secs(10));
-    tidewater_testkit::expect_failure("loss-2", "stands still", || {
-        assert_eq!(testnet.admin(1, "/ready").0, 200, "the network stands still");
-    });
+    assert_eq!(testnet.admin(1, "/ready").0, 200, "the network stands still");
+    pay(&testnet, 1);
+}
+
+#[test]
+fn s11_the_members_can_go_on_without_one_that_dies_before_its_blocks_are_fetched() {
+    go_on_without_a_member_that_dies(|it| matches!(it, Message::Ordering(Pong(_))));
+}
+
+#[test]
+fn s11_the_members_can_go_on_without_one_that_dies_before_its_batches_are_fetched() {
+    go_on_without_a_member_that_dies(|it| !matches!(it, Message::Dissemination(_)));
+}
+
+/// As if it was catching up, and had got only the chosen messages so far.
+struct HearsOnly(Box<dyn Machine>, fn(&Message) -> bool);
+
+impl Machine for HearsOnly {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
+        if !matches!(&input, Input::Message { message, .. } if !self.1(message)) {
+            self.0.handle(now, input, actions);
+        }
+    }
+
+    fn next_wake(&self) -> Uptime {
+        self.0.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.0.status()
+    }
+}
+
+/// In version 5 the epoch goes on, so what was dropped would do harm if it came back.
+fn go_on_from_a_member_that_was_catching_up(has_heard: fn(&Message) -> bool) {
+    let mut testnet = of_version_5();
+    testnet.start_the_rest();
+    let held = pay(&testnet, 0);
+    pay(&testnet, 0);
+    testnet.stop(0);
+    let void = Vec::from_iter((0..5).map(|_| pay(&testnet, 1))).pop().unwrap();
+    let (mark, genesis) = (fs::read(testnet.mark_path(0)).unwrap(), testnet.genesis.hash());
+    let machine = Box::new(move |honest, _: &_, _| Box::new(HearsOnly(honest, has_heard)) as _);
+    testnet.start(0, Hooks { machine, ..Hooks::default() });
+    wait_until("it has signed", || fs::read(testnet.mark_path(0)).unwrap() != mark);
+    std::thread::sleep(Duration::from_secs(1));
+    for index in OTHERS {
+        testnet.nodes[index] = None;
+        testnet.wipe(index);
+        accept_loss(&testnet.configs[index], genesis).unwrap();
+    }
+    testnet.stop(0);
+    (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+    wait_until("it says why", || testnet.admin(1, "/ready").1.contains("blocks that are known to"));
+
+    (0..4).for_each(|index| testnet.stop(index));
+    for config in &testnet.configs {
+        accept_loss_and_drop_incomplete(config, genesis, &[]).unwrap();
+    }
+    testnet.start_the_rest();
+    let paid = pay(&testnet, 1);
+    crate::rebuilding::stop_and_wipe_all(&mut testnet);
+    testnet.start_the_rest();
+    for index in 0..4 {
+        wait_until("it has both", || {
+            [&held, &paid].iter().all(|it| has_receipt(&testnet, index, it))
+        });
+        assert!(!has_receipt(&testnet, index, &void));
+    }
+}
+
+#[test]
+fn s11_the_members_can_give_up_certificates_whose_blocks_nobody_has() {
+    go_on_from_a_member_that_was_catching_up(|it| matches!(it, Message::Ordering(Pong(_))));
+}
+
+#[test]
+fn s11_the_members_can_give_up_blocks_whose_batches_nobody_has() {
+    go_on_from_a_member_that_was_catching_up(|it| !matches!(it, Message::Dissemination(_)));
 }

@@ -3,6 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
+use tidewater_node::Hooks;
+
+use crate::forgetting::BEHIND_MARK;
+use crate::harness::wait_until;
 use crate::rebuilding::{accept, assert_all_have, in_archive, network, pay, stop_and_wipe_all};
 
 #[test]
@@ -54,4 +58,70 @@ fn a3_no_loss_is_accepted_while_an_ending_cannot_be_read() {
     accept(&testnet, 0).unwrap();
     testnet.start_the_rest();
     assert_all_have(&testnet, &paid);
+}
+
+/// The validator was first started there, so the mount point has its folder, and takes copies.
+#[test]
+fn a1_no_stop_is_clean_on_a_bare_mount_point() {
+    let mut testnet = network(1);
+    let paid = pay(&testnet, 0, 1);
+    let marker = PathBuf::from(&testnet.configs[0].archive.location).join("tidewater-archive");
+    fs::remove_file(marker).unwrap();
+    let stop = testnet.nodes[0].take().unwrap().run_until(async {});
+    assert!(stop.unwrap_err().to_string().contains("its disk is mounted"));
+
+    // The folder may be the right one after all, so it has got everything.
+    fs::remove_dir_all(&testnet.configs[0].data).unwrap();
+    testnet.start_the_rest();
+    assert_all_have(&testnet, &paid);
+}
+
+#[test]
+fn a1_no_stop_is_clean_after_a_rebuild_that_failed() {
+    let mut testnet = network(1);
+    let paid = pay(&testnet, 0, 1);
+    stop_and_wipe_all(&mut testnet);
+    let endings = fs::read_dir(in_archive(&testnet, 0, "endings")).unwrap();
+    let ending = endings.map(|it| it.unwrap().path()).max().unwrap();
+    let sound = fs::read(&ending).unwrap();
+    fs::write(&ending, &sound[..50]).unwrap();
+    for _ in 0..2 {
+        testnet.start(0, Hooks::default());
+        testnet.wait_for_readiness(0, BEHIND_MARK);
+        let stop = testnet.nodes[0].take().unwrap().run_until(async {});
+        let name = ending.file_name().unwrap().to_str().unwrap();
+        assert!(stop.unwrap_err().to_string().contains(name));
+    }
+
+    fs::write(&ending, sound).unwrap();
+    testnet.start_the_rest();
+    assert_all_have(&testnet, &paid);
+    testnet.stop(0);
+}
+
+/// A clean stop allows a wipe. Only `/whole` speaks of all history.
+#[test]
+fn a1_a_wipe_loses_nothing_more_if_an_old_chunk_was_gone_before_the_clean_stop() {
+    let mut testnet = network(1);
+    wait_until("a checkpoint is archived", || {
+        pay(&testnet, 0, 60);
+        in_archive(&testnet, 0, "checkpoints").exists() && in_archive(&testnet, 0, "seals").exists()
+    });
+    let paid = Vec::from_iter((0..15).flat_map(|_| pay(&testnet, 0, 60)));
+    stop_and_wipe_all(&mut testnet);
+    let chunks = fs::read_dir(in_archive(&testnet, 0, "chunks/000000000")).unwrap();
+    fs::remove_file(chunks.map(|it| it.unwrap().path()).min().unwrap()).unwrap();
+    testnet.start(0, Hooks::default());
+    let paid = [paid, pay(&testnet, 0, 1)].concat();
+    wait_until("it knows", || testnet.admin(0, "/whole").1.starts_with("refilling"));
+    stop_and_wipe_all(&mut testnet);
+
+    testnet.start(0, Hooks::default());
+    assert_eq!(pay(&testnet, 0, 1)[0].position, paid[paid.len() - 1].position + 1);
+    for entry in paid.iter().rev().step_by(50) {
+        wait_until("it has the receipt", || {
+            let found = testnet.ask(0, async |it| it.transfer(entry.id).await);
+            matches!(found, Ok(tidewater_client::Lookup::Settled(_, it)) if it.entry() == entry)
+        });
+    }
 }

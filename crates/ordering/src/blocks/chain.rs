@@ -98,6 +98,11 @@ impl Chain {
         self.committed
     }
 
+    /// From the child of the last commit up to the tip.
+    pub fn branch(&self) -> impl Iterator<Item = &Arc<Block>> {
+        self.branch.iter()
+    }
+
     /// The end of the branch.
     pub fn tip(&self) -> BlockRef {
         self.branch.back().map_or(self.committed, |block| block.reference())

@@ -194,6 +194,7 @@ impl Ordering {
             committed: self.blocks.chain().committed().height,
             has_forgotten: self.view.safety.has_forgotten(),
             awaited: self.roll_call.awaited(&self.view).collect(),
+            awaits_only_blocks: self.roll_call.have_all_answered(),
             failed_rounds: self.failed_rounds,
             waiting_certificates: self.pool.bundles.waiting_count(self.blocks.chain()),
             quorum_round_trip: self.quorum_round_trip(),

@@ -1,6 +1,8 @@
 //! What ordering hears from the signer.
 
-use tidewater_protocol::{Now, Recipients, Share, Signature, Signed};
+use std::sync::Arc;
+
+use tidewater_protocol::{Block, Height, Now, Recipients, Share, Signature, Signed};
 
 use super::Ordering;
 use crate::handshake::Handshake;
@@ -62,6 +64,18 @@ impl Ordering {
     /// Whether it has accepted a loss, and waits for other members (S11).
     pub fn is_recovering(&self) -> bool {
         self.roll_call.awaited(&self.view).next().is_some()
+    }
+
+    /// The blocks after the last commit that it will go on from, if it has accepted a loss and has not
+    /// begun to sign. It must then be told what is [held](Self::set_held).
+    pub fn recovered_branch(&self) -> Option<impl Iterator<Item = &Arc<Block>>> {
+        (self.handshake.is_some() && self.roll_call.calls_anybody())
+            .then(|| self.blocks.chain().branch())
+    }
+
+    /// All committed blocks, and those of that branch, have their batches here up to `height` (S11).
+    pub fn set_held(&mut self, height: Height) {
+        self.roll_call.held = height;
     }
 
     /// Sends a signed pledge, and counts it like anyone else's.

@@ -98,7 +98,7 @@ pub struct Mark {
     pub epoch: Epoch,
     /// The handovers that led there.
     pub anchor: Anchor,
-    /// How far they have come in it.
+    /// How far they have come in it. Round 0 says that they have not signed there, whatever the rank.
     pub reach: Reach,
     rules: Rules,
 }
@@ -109,6 +109,12 @@ impl Mark {
         Self { epoch: anchor.epoch, anchor, ..Self::default() }
     }
 
+    /// Whether it says that its keys have signed nothing since this handover.
+    pub fn is_blank_since(&self, anchor: Anchor) -> bool {
+        let reach = Reach { round: self.reach.round, ..Reach::default() };
+        Self { reach, ..*self } == Self::entering(anchor)
+    }
+
     /// What is left of it if it may be old. Even then, the epochs before its own have ended.
     pub fn lost(self, loss: u64) -> Self {
         Self { loss: Some(loss), epoch: self.epoch, anchor: self.anchor, ..Self::default() }
@@ -117,7 +123,7 @@ impl Mark {
     /// What it tells a validator that is in `epoch`.
     pub fn past_in(&self, epoch: Epoch) -> Past {
         match self.recorded_in(epoch) {
-            Past::Within(_) if self.loss.is_some() => Past::Unknown,
+            Past::Within(_) | Past::Accepted(_) if self.loss.is_some() => Past::Unknown,
             past => past,
         }
     }
@@ -125,6 +131,9 @@ impl Mark {
     fn recorded_in(&self, epoch: Epoch) -> Past {
         match self.epoch.cmp(&epoch) {
             Ordering::Less => Past::default(),
+            Ordering::Equal if self.reach.round == Round(0) && self.reach != Reach::default() => {
+                Past::Accepted(self.reach.certified)
+            }
             Ordering::Equal => Past::Within(self.reach),
             Ordering::Greater => Past::Ended,
         }

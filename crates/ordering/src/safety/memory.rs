@@ -4,7 +4,7 @@
 //! validator that has forgotten. So it keeps silent until they would be true again, and thus never
 //! signs what a validator with its memory could not.
 
-use tidewater_protocol::Round;
+use tidewater_protocol::{Rank, Round};
 
 use crate::Reach;
 
@@ -13,6 +13,8 @@ use crate::Reach;
 pub enum Past {
     /// It had come no further than this when it last signed.
     Within(Reach),
+    /// It has signed nothing since it accepted a loss, and then had a certificate of this rank (S11).
+    Accepted(Rank),
     /// It has signed in a later epoch, so this one is over.
     Ended,
     /// It may have signed anything.
@@ -34,6 +36,8 @@ impl Past {
         match self {
             // S7
             Self::Within(signed) => reach.covers(signed),
+            // No signature rests on that certificate, and it may be one of a commit, which no reach shows.
+            Self::Accepted(_) => true,
             Self::Ended => false,
             Self::Untold => false,
             // S8: it signed nothing above the fence, so this QC outranks all that it has forgotten.

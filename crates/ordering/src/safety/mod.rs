@@ -119,17 +119,22 @@ impl Safety {
 
     /// S7, S8: whether it may know less than when it last signed.
     pub fn has_forgotten(&self) -> bool {
-        !self.past.is_regained(self.sync_info.reach(), self.fence)
+        !self.past.is_regained(self.sync_info.reach(), self.fence) || self.is_behind_acceptance()
+    }
+
+    /// S11: whether its folder has less than when it accepted a loss. Its archive may have the rest.
+    fn is_behind_acceptance(&self) -> bool {
+        matches!(self.past, Past::Accepted(rank) if self.sync_info.highest_rank() < rank)
     }
 
     /// Whether its mark shows no pledge in this epoch.
     pub fn has_blank_mark(&self) -> bool {
-        self.past == Past::default()
+        self.past == Past::default() || matches!(self.past, Past::Accepted(_))
     }
 
     /// Whether `answers` from others are enough to set the fence (S6).
     pub fn may_wake(&self, answers: usize) -> bool {
-        let own = self.past.counts_itself(self.sync_info.reach());
+        let own = self.past.counts_itself(self.sync_info.reach()) && !self.is_behind_acceptance();
         (own || self.past == Past::Unknown) && usize::from(own) + answers >= self.committee.quorum()
     }
 

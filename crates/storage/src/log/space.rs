@@ -2,7 +2,7 @@
 
 use super::Log;
 use crate::Error;
-use crate::record::{Key, Kind, Record};
+use crate::record::{Key, Kind, Location, Record};
 
 /// A segment whose needed records take at most this share of it is removed after they are copied.
 /// Otherwise one batch that is never committed could keep each segment for its whole lifetime.
@@ -17,6 +17,40 @@ impl Log {
             let Ok(file) = self.segments.open(batches[0].segment) else { continue };
             batches.iter().try_for_each(|location| file.discard_body(location.extent))?;
             file.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Copies all records that are `kept` to new segments, and removes the old ones, oldest first. Nothing
+    /// else may use the log meanwhile. If this is cut short, some of the others are still there.
+    pub fn retain(&self, is_kept: impl Fn(&Key) -> bool) -> Result<(), Error> {
+        self.write(&[])?;
+        if self.writer.lock().take().is_some() {
+            self.state.write().open_segment += 1;
+        }
+        let segments = self.state.read().index.segments();
+        for segment in segments {
+            let kept = Vec::from_iter(
+                self.state.read().index.live_in(segment).filter(|it| is_kept(&it.0)),
+            );
+            self.copy_to_the_end(kept)?;
+            self.state.write().index.remove_segment(segment);
+            self.segments.remove(segment)?;
+            self.volume.sync_names()?;
+        }
+        Ok(())
+    }
+
+    fn copy_to_the_end(&self, records: Vec<(Key, Location)>) -> Result<(), Error> {
+        let mut copies = Vec::new();
+        for (key, location) in records {
+            match self.read(key, location) {
+                Err(error @ Error::Damaged { .. }) => self.note(&error, key, location),
+                read => copies.push(read?),
+            }
+        }
+        if !copies.is_empty() {
+            self.append(&copies, true)?;
         }
         Ok(())
     }
@@ -44,16 +78,7 @@ impl Log {
         {
             return Ok(false);
         }
-        let mut copies = Vec::new();
-        for (key, location) in needed {
-            match self.read(key, location) {
-                Err(error @ Error::Damaged { .. }) => self.note(&error, key, location),
-                read => copies.push(read?),
-            }
-        }
-        if !copies.is_empty() {
-            self.append(&copies, true)?;
-        }
+        self.copy_to_the_end(needed)?;
         proof.and_then(|(key, at)| self.read(key, at).ok()).map(keep_proof);
         self.state.write().index.remove_segment(oldest);
         self.segments.remove(oldest).map(|()| true)

@@ -29,6 +29,12 @@ impl Store {
         })
     }
 
+    /// Removes all blocks, proofs and results above `last`. Nothing else may use the store meanwhile.
+    pub fn drop_blocks_after(&self, last: Height) -> Result<(), Error> {
+        let is_of_height = |kind| matches!(kind, Kind::Block | Kind::CommitProof | Kind::Results);
+        self.log.retain(|key| !is_of_height(key.kind) || key.number() <= last.0)
+    }
+
     /// Blocks of ended epochs from `first` on, up to the first gap: as many as fit in
     /// `budget_bytes`, but at least one. Their hashes lead to a handover, which is their proof.
     pub fn blocks_from(

@@ -92,6 +92,8 @@ pub(crate) struct Chain {
     writing: usize,
     /// When it was given those.
     writing_since: Uptime,
+    /// No later block is written or executed, if this is set (S11).
+    held_after: Option<Height>,
     /// Whether the last write of a commit failed.
     is_refused: bool,
     /// After a failure, nothing is started until this time.
@@ -119,6 +121,7 @@ impl Chain {
             synced: executed.height,
             writing: 0,
             writing_since: Uptime(0),
+            held_after: None,
             is_refused: false,
             paused_until: None,
             backlog: 0,
@@ -153,7 +156,7 @@ impl Chain {
     }
 
     pub fn unsynced_commits(&self) -> Vec<Verified<Commit>> {
-        let commits = self.unwritten.iter().filter_map(|it| match &it.write {
+        let commits = self.writable().filter_map(|it| match &it.write {
             Write::Commit(commit) => Some(commit.clone()),
             _ => None,
         });
@@ -216,6 +219,24 @@ impl Chain {
         self.tentative.restart();
     }
 
+    /// Holds back every commit from the first that lacks a batch, and returns the height before it.
+    pub fn hold_incomplete(&mut self, holds: impl Fn(&BatchDigest) -> bool) -> Height {
+        let count = self.unexecuted.iter_mut().position(|it| !it.is_complete(&holds));
+        let complete = count.map_or(self.committed.height, |it| self.executed.height + it as u64);
+        let ends = self.unwritten.iter().map(|it| it.height).take_while(|&it| it <= complete);
+        let last = ends.last().unwrap_or(self.synced);
+        self.held_after = Some(last);
+        last
+    }
+
+    pub fn release(&mut self) {
+        self.held_after = None;
+    }
+
+    fn writable(&self) -> impl Iterator<Item = &Unwritten> {
+        self.unwritten.iter().take_while(|it| self.held_after.is_none_or(|last| it.height <= last))
+    }
+
     /// Starts whatever writes and executions can start.
     pub fn advance(
         &mut self,
@@ -228,7 +249,9 @@ impl Chain {
             return;
         }
         for next in self.unexecuted.iter_mut().take(MAX_EXECUTING).skip(self.executing) {
-            if !next.is_complete(&holds) {
+            if self.held_after.is_some_and(|it| it < next.block.height())
+                || !next.is_complete(&holds)
+            {
                 break;
             }
             let assign = if next.is_tentative { Assignment::Confirm } else { Assignment::Final };
@@ -244,8 +267,8 @@ impl Chain {
     pub fn write(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         self.paused_until.take_if(|end| *end <= now);
         if self.paused_until.is_none() && self.writing == 0 {
-            (self.writing, self.writing_since) = (self.unwritten.len(), now);
-            actions.extend(self.unwritten.iter().map(|it| Action::Write(it.write.clone())));
+            (self.writing, self.writing_since) = (self.writable().count(), now);
+            actions.extend(self.writable().map(|it| Action::Write(it.write.clone())));
         }
     }
 

@@ -59,6 +59,7 @@ impl Validator {
     pub(super) fn leave(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         let Some(departure) = &mut self.departure else { return };
         self.handover.repeat(now, actions);
+        self.chain.release();
         self.chain.write(now, actions);
         if self.chain.is_synced() {
             departure.advance(now, actions);

@@ -82,7 +82,12 @@ impl Validator {
             }
             HistoryMessage::Whole(is_whole) => self.wholeness.on_claim(now, peer, is_whole),
             HistoryMessage::TurnWanted { attempt, first } => {
-                let can_take_part = self.hindrance().is_none();
+                // With a link down, we may take part only thanks to the asker's votes.
+                let mut voters = self.votes.voters(now);
+                voters.insert(self.me);
+                voters.remove(peer);
+                let can_take_part =
+                    self.hindrance().is_none() && voters.len() >= self.committee.quorum();
                 self.wholeness.on_turn_wanted(now, peer, (attempt, first), can_take_part, actions);
             }
             // C11: a peer may not know that its votes fail.

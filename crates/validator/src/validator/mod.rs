@@ -2,6 +2,7 @@
 
 mod leaving;
 mod messages;
+mod recovering;
 mod relay;
 mod signer;
 mod start;

@@ -20,6 +20,7 @@ impl Validator {
                 self.relay_from_ordering(now, action, actions);
             }
         }
+        self.review_recovery();
         self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
         self.dissemination.set_execution_lag(now, self.chain.executor_lag());
         if let Some(ordering) = &mut self.ordering {

@@ -171,3 +171,21 @@ fn g9_nobody_completes_an_amendment_whose_quorum_has_failed_since_it_declared() 
     (2..4).for_each(|node| operators.start(node, 1));
     operators.wait_for_epoch(1);
 }
+
+#[test]
+fn c10_no_turn_is_given_while_two_members_that_stay_cannot_reach_each_other() {
+    let mut testnet = crate::harness::Testnet::write(4);
+    let nowhere =
+        format!("127.0.0.1:{}", tidewater_testkit::claim_ports(1).unwrap().next().unwrap());
+    for (member, other) in [(1, "validator-2"), (2, "validator-1")] {
+        testnet.configs[member].peers.addresses.insert(other.into(), nowhere.clone());
+    }
+    testnet.start_the_rest();
+    let mut refusals = 0;
+    wait_until("it has asked the others three times", || {
+        let (code, reason) = testnet.ask_for_turn(0);
+        assert_eq!(code, 503, "{reason}");
+        refusals += usize::from(reason.contains("too few members stay"));
+        refusals == 3
+    });
+}
