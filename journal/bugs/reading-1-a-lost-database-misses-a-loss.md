@@ -1,6 +1,6 @@
-# reading-1: after an accepted loss, a new database skipped credits
+# reading-1, tellers-11: after an accepted loss, a new database skipped credits
 
-**Found by** reading the fixes of known-6 and members-2 side by side.
+**Found by** reading the fixes of known-6 and members-2 side by side, and by a test of the connector from outside (tellers-11).
 
 **How it showed.** Carol was watched at position 2. The log went back to 1, and the database was lost. The new one took position 2 from `watched-….db`, and never filed her new credit at 1. Nor did it tell readers that their `after` was void.
 
