@@ -25,7 +25,7 @@ use crate::{Bucket, Instruction, Line, SealedIds};
 
 /// For how long, in block time, balances can be asked for at an earlier height. A client needs
 /// that long to put one question to f+1 validators.
-const RECENT_FOR: Duration = Duration::from_secs(5);
+pub(crate) const RECENT_FOR: Duration = Duration::from_secs(5);
 
 /// Balances, keys and seen ids, as the committed log leaves them.
 #[derive(Clone)]

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{
     Action, Balance, BlockResults, Currency, Digest, Height, HoldStatus, Position, Rejection,
-    Settings, Signatory, Transfer, TransferId, WalletId,
+    Settings, Signatory, Timestamp, Transfer, TransferId, WalletId,
 };
 
 use crate::accounts::{AccountNumber, Standing};
@@ -86,6 +86,11 @@ impl Ledger {
     /// The oldest height at which balances and settings can be read.
     pub fn horizon(&self) -> Height {
         self.horizon.0
+    }
+
+    /// If it has started too lately to read at every recent height: the time after which a block is recent.
+    pub fn unreadable_since(&self) -> Option<Timestamp> {
+        Some(self.head().timestamp - crate::ledger::RECENT_FOR).filter(|&it| it < self.horizon.1)
     }
 
     /// The account after the block at `height`, if that is final and recent, and the position of

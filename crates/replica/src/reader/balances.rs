@@ -33,7 +33,14 @@ impl Reader {
         let is_unchanged = latest.is_none_or(|latest| latest < end);
         is_unchanged
             .then_some((Balance { height, timestamp, date, ..balance }, latest))
-            .ok_or(ReadError::TooOld)
+            .ok_or_else(|| self.why_unreadable(height))
+    }
+
+    /// A height from just before its checkpoint is not too old for the others (E11).
+    pub(super) fn why_unreadable(&self, height: Height) -> ReadError {
+        let since = self.shared.ledger.read().unreadable_since();
+        let is_recent = since.is_some_and(|since| self.end_of(height).is_ok_and(|it| it.1 > since));
+        if is_recent { ReadError::Behind } else { ReadError::TooOld }
     }
 
     /// The account at a `height` of any age, given its first movement after that height.

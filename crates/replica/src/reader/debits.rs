@@ -34,7 +34,7 @@ impl Reader {
         }
         let (end, timestamp, date) = self.end_of(height)?;
         let (count, near, error) = match next {
-            None => (nearest.count, near, ReadError::TooOld),
+            None => (nearest.count, near, self.why_unreadable(height)),
             Some(next) if next < end => return Err(ReadError::BadCursor),
             Some(next) => {
                 let (_, debit) = self.debit(next, account)?;

@@ -205,7 +205,9 @@ impl Reader {
         if height > ledger.head().height {
             return Err(ReadError::Behind);
         }
-        ask(&ledger, height).ok_or(ReadError::TooOld)
+        let answer = ask(&ledger, height);
+        drop(ledger);
+        answer.ok_or_else(|| self.why_unreadable(height))
     }
 
     /// Makes a fresh block's receipts readable at once, ahead of the log writer.

@@ -146,6 +146,22 @@ fn e11_balances_are_told_at_recent_heights_only() {
 }
 
 #[test]
+fn e11_a_recent_height_is_not_called_too_old_after_a_restart() {
+    let history = History::new();
+    let cut = Rig::at(&history, 60).cuts().last().unwrap().last_height.0;
+    let mut rig = Rig::at(&history, cut);
+    rig.keep();
+    let (rig, wallet) = (rig.after_power_loss(1), history.network.wallet(0));
+    assert_eq!(rig.reader().head().height, Height(cut));
+    for (age, error) in [(4, ReadError::Behind), (20, ReadError::TooOld)] {
+        let (reader, height) = (rig.reader(), Some(Height(cut - age)));
+        assert_eq!(reader.balance(wallet, Currency::USD, height).err(), Some(error));
+        assert_eq!(reader.settings(wallet, Currency::USD, height).err(), Some(error));
+        assert_eq!(reader.debit_count((wallet, Currency::USD), height, None).err(), Some(error));
+    }
+}
+
+#[test]
 fn e12_a_statement_lists_every_movement_once_and_adds_up_to_the_balance() {
     let history = History::new();
     let rig = Rig::at(&history, BLOCKS);
