@@ -14,6 +14,7 @@ mod debits;
 mod deliveries;
 mod feed;
 mod first_bookmark;
+mod gaps;
 mod group;
 mod grouped;
 mod history;

@@ -1,7 +1,7 @@
 //! What a copy keeps outside its database, which cannot know what a restore has taken from it: the
 //! watched wallets, and bookmarks of the log that readers have been told of.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 use sqlx::sqlite::{SqliteConnectOptions, SqlitePoolOptions};
@@ -54,7 +54,12 @@ impl Sidecar {
         Ok(watches)
     }
 
-    pub async fn add_watches(&self, new: &HashMap<WalletId, Position>) -> sqlx::Result<()> {
+    /// The feed has come as far as `furthest`, if they are news to this copy.
+    pub async fn add_watches(
+        &self,
+        new: &HashMap<WalletId, Position>,
+        furthest: Option<Position>,
+    ) -> sqlx::Result<()> {
         for file in self.files.iter().filter(|_| !new.is_empty()) {
             let object =
                 serde_json::Value::from_iter(new.iter().map(|it| (it.0.to_string(), it.1.0)));
@@ -62,9 +67,41 @@ impl Sidecar {
                 "INSERT INTO watched SELECT key, value FROM json_each($1) WHERE true \
                 ON CONFLICT DO UPDATE SET since = excluded.since WHERE excluded.since < since",
             );
-            insert.bind(object.to_string()).execute(file).await?;
+            let learn = query(
+                "REPLACE INTO learned SELECT key, $2 FROM json_each($1) WHERE $2 IS NOT NULL",
+            );
+            let learn = learn.bind(object.to_string()).bind(furthest.map(|it| it.0.cast_signed()));
+            let mut change = file.begin().await?;
+            insert.bind(object.to_string()).execute(&mut *change).await?;
+            learn.execute(&mut *change).await?;
+            change.commit().await?;
         }
         Ok(())
+    }
+
+    /// Whether this copy knew of one of these wallets before the feed came to `position`.
+    pub async fn knew_before(
+        &self,
+        wallets: &HashSet<WalletId>,
+        position: Position,
+    ) -> sqlx::Result<bool> {
+        let list =
+            serde_json::Value::from_iter(wallets.iter().map(ToString::to_string)).to_string();
+        for file in &self.files {
+            let select = query(
+                "SELECT 1 FROM learned WHERE wallet IN (SELECT value FROM json_each($1)) AND position < $2 LIMIT 1",
+            );
+            if select
+                .bind(&list)
+                .bind(position.0.cast_signed())
+                .fetch_optional(file)
+                .await?
+                .is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The lowest position at which the feed is known to have stood.

@@ -12,3 +12,6 @@ CREATE TABLE IF NOT EXISTS bookmarks (
 
 -- The feed has stood at the lowest of these.
 CREATE TABLE IF NOT EXISTS beginnings (position BIGINT PRIMARY KEY) WITHOUT ROWID;
+
+-- How far the feed had come when this copy learned of the wallet's `since`.
+CREATE TABLE IF NOT EXISTS learned (wallet TEXT PRIMARY KEY, position BIGINT NOT NULL) WITHOUT ROWID;

@@ -3,13 +3,13 @@
 //! Movements and the position up to which they were filed change in one transaction. That begins
 //! with a compare-and-set, so of two copies that have read the same records only one files them.
 
-use sqlx::{AssertSqlSafe, Row, query, query_as, query_scalar};
+use sqlx::{AssertSqlSafe, Row, query, query_as};
 use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, Reference, WalletId};
 
 use crate::database::{InTime, for_rows};
 use crate::movement::{Entry, Movement, NUMBERS_PER_POSITION};
-use crate::{Store, bookmarks};
+use crate::{Store, bookmarks, gaps};
 
 /// How far the feed has come, and with which wallets.
 #[derive(Clone, Copy)]
@@ -22,6 +22,14 @@ pub(crate) struct Cursor {
     pub rewound: i64,
     /// The lowest position at which it is known to have stood.
     pub earliest: Position,
+    /// Whether it is filing a stretch again that may have [gaps].
+    pub is_doubted: bool,
+}
+
+impl Cursor {
+    pub fn furthest(&self) -> Position {
+        self.bookmark.map_or(self.next_position, |it| it.position.max(self.next_position))
+    }
 }
 
 /// Which movements to read.
@@ -36,7 +44,7 @@ impl Store {
     /// It fails on the tables of an older release.
     pub(crate) async fn cursor(&self) -> sqlx::Result<Cursor> {
         let select = query(
-            "SELECT position, block, next_position, earliest, last_watched, rewound FROM feed \
+            "SELECT position, block, next_position, earliest, last_watched, rewound, doubted_until FROM feed \
             LEFT JOIN bookmarks ON true GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
         );
         let row = select.fetch_one(&self.readers).in_time().await?;
@@ -48,19 +56,8 @@ impl Store {
             earliest: position(3)?,
             last_watched: row.try_get(4)?,
             rewound: row.try_get(5)?,
+            is_doubted: row.try_get::<i64, _>(6)? > 0,
         })
-    }
-
-    /// Whether the feed has passed this entry's number since it first watched a wallet, and has not filed it.
-    pub(crate) async fn has_missed(&self, number: i64) -> sqlx::Result<bool> {
-        let select = query_scalar::<_, i64>(
-            "SELECT COALESCE((SELECT min(since) FROM watched), 0) FROM feed WHERE next_position > $1 \
-            AND NOT EXISTS (SELECT json FROM movements WHERE number = $2 GROUP BY number)",
-        );
-        let position = (number - 1) / NUMBERS_PER_POSITION;
-        let since =
-            select.bind(position).bind(number).fetch_optional(&self.readers).in_time().await?;
-        Ok(since.is_some_and(|it| it <= position))
     }
 
     /// Files all movements from `cursor` up to `end`, unless `cursor` is out of date. Says whether it did.
@@ -88,11 +85,16 @@ impl Store {
         if update.rows_affected() == 0 {
             return change.rollback().in_time().await.map(|()| false);
         }
-        let insert = "INSERT INTO movements VALUES ROWS ON CONFLICT (number) DO NOTHING";
+        let insert =
+            "INSERT INTO movements VALUES ROWS ON CONFLICT (number) DO NOTHING RETURNING number";
         let inserted = for_rows(&mut change, insert, &rows, 4, |to, (number, texts)| {
             texts.iter().fold(to.bind(*number), |to, text| to.bind(text.clone()))
         });
-        inserted.await?;
+        let new = inserted.await?;
+        if cursor.is_doubted {
+            let numbers = new.iter().map(|it| it.try_get(0)).collect::<Result<Vec<i64>, _>>()?;
+            gaps::note_refiled(&mut change, numbers.into_iter().min(), end.position).await?;
+        }
         bookmarks::note(&mut change, cursor.bookmark, end).await?;
         change.commit().in_time().await.map(|()| true)
     }

@@ -51,10 +51,12 @@ pub(crate) async fn go_back(change: &mut AnyConnection, position: i64) -> sqlx::
 
 impl Store {
     /// Watches each wallet from the position that `since` gives for it and for the feed's. The feed goes
-    /// back as far as that takes. Gives where it was.
+    /// back as far as that takes. Gives where it was. `is_late` says that it should have watched one
+    /// before it came there.
     pub(crate) async fn watch(
         &self,
         wallets: &HashSet<WalletId>,
+        is_late: bool,
         since: impl Fn(&WalletId, Position) -> Position,
     ) -> sqlx::Result<Position> {
         let (mut change, count) = (self.begin().await?, wallets.len() as i64);
@@ -72,6 +74,10 @@ impl Store {
             rows.iter().map(|it| it.since.0.cast_signed()).min().filter(|&it| it < position)
         {
             go_back(&mut change, earliest).await?;
+            if is_late {
+                let doubt = query("UPDATE feed SET doubted_until = $1 WHERE doubted_until < $1");
+                doubt.bind(position).execute(&mut *change).in_time().await?;
+            }
         }
         change.commit().in_time().await.map(|()| reached)
     }

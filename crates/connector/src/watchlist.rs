@@ -56,7 +56,7 @@ impl Watchlist {
         // Of a wallet's positions, the last counts.
         watches.sort_unstable_by_key(|it| std::cmp::Reverse(it.1));
         let list = Self { store, sidecar, first, known: Mutex::default() };
-        list.remember(&mut *list.known.lock().await, watches.into_iter()).await?;
+        list.remember(&mut *list.known.lock().await, watches.into_iter(), None).await?;
         Ok(Arc::new(list))
     }
 
@@ -68,11 +68,16 @@ impl Watchlist {
     ) -> sqlx::Result<Position> {
         let (wallets, earlier) =
             (wallets.iter().copied().collect(), |it| from.unwrap_or(it).min(it));
-        let since = earlier(self.store.watch(&wallets, |_, reached| earlier(reached)).await?);
+        let furthest = self.store.cursor().await?.furthest();
+        let reached = self.store.watch(&wallets, false, |_, reached| earlier(reached)).await?;
+        let since = earlier(reached);
+        if from.is_some() {
+            self.store.note_rereading(since).await?;
+        }
         let watches = wallets.into_iter().map(|it| (it, since));
         let mut known = self.known.lock().await;
         self.remember_beginning(&mut known, since).await?;
-        self.remember(&mut known, watches).await.map(|()| since)
+        self.remember(&mut known, watches, Some(furthest.max(reached))).await.map(|()| since)
     }
 
     /// The database's cursor, and the wallets to file from there.
@@ -82,26 +87,28 @@ impl Watchlist {
             let cursor = self.store.cursor().await?;
             self.remember_beginning(&mut known, cursor.earliest).await?;
             if cursor.last_watched != known.last_watched {
-                self.read_up_to(&mut known, cursor.last_watched).await?;
+                self.read_up_to(&mut known, cursor).await?;
             }
             if known.unseen.is_empty() {
                 return Ok((cursor, known));
             }
+            let wallets = known.unseen.keys().copied().collect();
+            let is_late = self.sidecar.knew_before(&wallets, cursor.furthest()).await?;
+            self.store.watch(&wallets, is_late, |it, _| known.unseen[it]).await?;
             // A row that is there already gets no new number, so all must be read again.
-            self.store
-                .watch(&known.unseen.keys().copied().collect(), |it, _| known.unseen[it])
-                .await?;
             known.newest = None;
         }
     }
 
-    async fn read_up_to(&self, known: &mut Known, last: i64) -> sqlx::Result<()> {
+    async fn read_up_to(&self, known: &mut Known, cursor: Cursor) -> sqlx::Result<()> {
+        let last = cursor.last_watched;
         let mut rows = self.store.watched(known.newest.map_or(last, |it| it.number), last).await?;
         if known.newest.is_none_or(|it| rows.first() != Some(&it)) {
             rows = self.store.watched(0, last).await?;
             known.unseen = known.wanted.clone();
         }
-        self.remember(known, rows.iter().map(|it| (it.wallet, it.since))).await?;
+        self.remember(known, rows.iter().map(|it| (it.wallet, it.since)), Some(cursor.furthest()))
+            .await?;
         for row in rows.iter().filter(|it| known.wanted[&it.wallet] == it.since) {
             known.unseen.remove(&row.wallet);
         }
@@ -121,10 +128,11 @@ impl Watchlist {
         &self,
         known: &mut Known,
         watches: impl Iterator<Item = (WalletId, Position)>,
+        furthest: Option<Position>,
     ) -> sqlx::Result<()> {
         let new: Watches =
             watches.filter(|(wallet, since)| !known.includes(wallet, *since)).collect();
-        self.sidecar.add_watches(&new).await?;
+        self.sidecar.add_watches(&new, furthest).await?;
         known.unseen.extend(&new);
         known.wanted.extend(new);
         Ok(())

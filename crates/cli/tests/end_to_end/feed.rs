@@ -255,7 +255,10 @@ fn a_database_that_is_restored_or_lost_gets_its_watched_wallets_back() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let credits = ["1.00", "2.00", "3.00"];
-    assert_eq!(amounts_of(&restored(&folder, "connector.db*", "").movements("")), credits);
+    let connector = restored(&folder, "connector.db*", "");
+    assert_eq!(amounts_of(&connector.movements("")), credits);
+    assert_eq!(amounts_of(&connector.movements("after=18")), credits[1..]);
+    drop(connector);
     shell(&folder, "rm connector.db*");
     wait_for(&Connector::start(&folder, ""), &credits);
     for step in ["for it in connector.db*; do mv $it moved-$it; done", "rm moved-*"] {
@@ -307,6 +310,29 @@ fn a_wallet_that_is_watched_from_an_earlier_position_gets_what_it_has_missed() {
     wait_for(&connector, &["1.00", "2.00", "3.00"]);
     receiver.wait_for(&["1.00", "2.00", "3.00"]);
     assert_eq!(amounts_of(&connector.movements("after=18")), ["2.00", "3.00"]);
+}
+
+#[test]
+fn readers_are_told_if_a_wallet_is_put_back_after_they_have_passed_its_credit() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let start = |copy| Connector::start(&folder, &format!("--from 1 --handovers {copy}/handovers"));
+    watch(&folder, &start("late"), BOB);
+    shell(&folder, "tar -cf backup connector.db*");
+    watch(&folder, &start("late"), CAROL);
+    shell(&folder, "rm connector.db*; tar -xf backup");
+    let ignorant = start("ignorant");
+    pay(&folder, CAROL, "1");
+    pay(&folder, BOB, "2");
+    wait_for(&ignorant, &["2.00"]);
+    let read_on = format!("movements?after={}", ignorant.call("movements", None).1["next"]);
+    drop(ignorant);
+    let late = start("late");
+    wait_for(&late, &["1.00", "2.00"]);
+    let (status, refusal) = late.call(&read_on, None);
+    assert!(status == 409 && refusal.to_string().contains("`from` 1,"), "{refusal}");
+    assert_eq!(late.call("watched", Some(json!({ "wallets": [], "from": 1 }))).1["after"], 16);
+    assert_eq!(late.call(&read_on, None).0, 200);
 }
 
 #[test]

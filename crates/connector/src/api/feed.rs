@@ -133,8 +133,17 @@ async fn movements(
     Ok(Json(Page { movements: entries.into_iter().flat_map(|it| it.1).collect(), next }))
 }
 
-/// A reader that has seen a movement which the feed now lacks is the only witness of a forgotten wallet.
+/// Fails if the reader may have passed a movement of a wallet that the feed had forgotten.
 async fn check_after(feed: &FeedState, after: i64) -> Result<(), Problem> {
+    if let Some(from) =
+        feed.store.missed_from().await?.filter(|it| it * NUMBERS_PER_POSITION < after)
+    {
+        let advice = format!(
+            "the feed has run without a wallet since a restore, and has now filed its movements; \
+            watch your wallets again with `from` {from}, and take every reader back to that answer's `after`"
+        );
+        return Err(Problem::new(StatusCode::CONFLICT, advice));
+    }
     let names_a_movement =
         after % NUMBERS_PER_POSITION != 0 && after > Progress::from(feed.watchlist.first).after;
     if names_a_movement && feed.store.has_missed(after).await? {
