@@ -26,3 +26,5 @@ So we read the code for every way from a stop signal to such a status.
 **Review.** The handlers overlap, so no signal falls between them, and the exit cuts a write only as SIGKILL would. A start that fails in the moment of a stop now ends with 0, where the signal killed it before.
 We sent 678 signals within 0.3 s of a start. None was lost: 561 ended with 0, and 117 killed the program before it had logged anything. The validator was then ready and whole.
 The README's line is back, because nothing shows that the sighting had one of these causes.
+
+**A third way.** A validator that ran out of open files exited with 1. We reproduced and mended that as [guards-1](guards-1-out-of-open-files.md). It fits an overloaded machine, but again nothing ties the sighting to it.

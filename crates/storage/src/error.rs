@@ -127,8 +127,12 @@ impl Error {
         Self::Damaged { file: file.to_owned(), offset }
     }
 
-    /// Sorts a failure to write: a lack of space passes, anything else does not.
+    /// Sorts a failure to write: a lack of space or of open files passes, anything else does not.
     pub fn writing(operation: &'static str, file: &str, source: io::Error) -> Self {
+        if matches!(Errno::from_io_error(&source), Some(Errno::MFILE | Errno::NFILE)) {
+            tracing::warn!(error = %source, "cannot {operation} {file}, so the disk counts as full");
+            return Self::Full;
+        }
         match source.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
             _ => Self::io(operation, file, source),

@@ -42,7 +42,7 @@ impl Volume {
     }
 
     pub fn list(&self) -> Result<Vec<String>, Error> {
-        self.disk.list().map_err(|source| Error::io("list", "the data folder", source))
+        self.disk.list().map_err(|source| Error::writing("list", "the data folder", source))
     }
 
     /// The numbers of the files that are called `prefix` and then a number, in rising order.
