@@ -5,10 +5,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 ## Paying
 
 
-## Reading
-
-- Each new connection from loopback counts as the most modest client. Beside such strangers, 17% of a light token's tries were paid.
-
 ## Recovering and upgrading
 
 - If b1e7e849 has upgraded an early network on which a member moved during an amendment that then lapsed, a replay gives other checkpoints.

@@ -26,3 +26,5 @@ A fix must change what clients send first, such as a proof of the token in the C
 **What an operator can do.** Give clients with a token an address of their own, or end TLS at a proxy.
 
 **Test.** `a_strangers_tls_handshakes_leave_a_credential_at_its_address_a_way_in`, which is expected to fail.
+
+**From many addresses** the same cause costs CPU. Each address may open its 44 connections a second, and no common limit can tell them from a token's. That is what is left of [ports-37](ports-37-a-connection-for-each-call.md).

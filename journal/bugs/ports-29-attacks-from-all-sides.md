@@ -76,9 +76,4 @@ By reading, a call that waits holds its place and at most 32 KiB of digests. The
 
 ## ports-31: many small holders of memory can keep out a large page
 
-**Open.** It is the same for memory, and the review of ports-16 found it. Only a stranger that holds more than the newcomer would is turned out. If 1,900 addresses hold 96 KiB each, nobody does, and 128 KiB are refused.
-`many_addresses_with_a_little_memory_each_leave_room_for_a_page` shows it, and is expected to fail. Before ports-16 was mended, 112 addresses kept out every call.
-
-**What we tried.** We let a newcomer turn out whoever holds more than it holds so far. Its page then got room. But it was now the one with the most, so the next small request of any attacker turned it out, with its connections.
-That is worse than a refusal. A fix must spare what has been held only briefly, or give each connection room for a page of its own, which would add gigabytes to the bound on memory. We built neither.
-To turn out whoever has held the most for the longest would spare a page, but would pick the streams of honest followers first.
+It is mended, and has [a note of its own](ports-31-small-holders-kept-out-a-page.md).

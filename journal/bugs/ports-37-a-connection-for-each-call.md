@@ -1,14 +1,14 @@
-# ports-37: a new connection's bad submission waits for no turn
+# ports-37: a new connection's bad submission waited for no turn
 
-**Still open.**
+**How it showed.** In [a review](../review-of-flow-control.md#left-open), by reading. While strangers had used up their part of the CPU, each new connection still had one bad submission read and refused at once.
 
-**How it showed.** In [a review](../review-of-flow-control.md#left-open), by reading. While strangers have used up their part of the CPU, each new connection still has one bad submission refused at once. Other calls do wait, although we had guessed not.
+**Cause.** A refused call was charged only by pausing its connection. A client that opened another never sat that pause out.
 
-**Cause.** A refused call is charged by pausing its connection. A client that opens another never sits that pause out. Only the limit on each address's new connections holds it back.
+**Fix.** The address keeps the debt. For each of its submissions that fails outright, a later one waits for a turn before its body is decoded. All of loopback is one address in this.
+An attacker that does not wait for answers gains nothing, since the work waits, and not the answer. An honest stranger that fails over has no such debt.
 
-**Why it stays.** Nobody knows whose a connection is until its first request has been read. To accept more slowly would keep out clients with a token too, as in [ports-17](ports-17-handshakes-behind-one-address.md).
+**What is left** is the cost of accepting a connection and reading one head, which a client causes without any submission. Only each address's limit bounds that, for the reason in [ports-17](ports-17-handshakes-behind-one-address.md).
 
-Two simpler rules lost, on paper. To hold back the refusal until its turn would pass the test, but an attacker does not wait for answers.
-To make each connection's first submission wait for a turn would put an honest stranger's failover behind every flood of look-ups, and accepting would still be free.
+**Test.** `a_stranger_cannot_skip_its_turn_by_opening_a_connection_for_each_refused_call`, which was marked.
 
-**Test.** `a_stranger_cannot_skip_its_turn_by_opening_a_connection_for_each_refused_call`, which is expected to fail.
+**Cost.** Behind a proxy, an honest stranger's submission can wait for a turn after another's bad one.

@@ -18,6 +18,17 @@ use crate::{Answers, Caller};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+impl ClientId {
+    pub(crate) fn new(hash: u64, is_stranger: bool) -> Self {
+        Self(hash << 1 | u64::from(is_stranger))
+    }
+
+    /// Whether it has no credential.
+    pub fn is_stranger(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
 /// Why a validator cannot answer a read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unavailable {

@@ -435,10 +435,7 @@ async fn a_stranger_cannot_skip_its_turn_by_opening_a_connection_for_each_refuse
         }
     };
     assert!(tokio::time::timeout(A_WHILE, flood(1, 10)).await.is_err());
-    tidewater_testkit::expect_failure_async("ports-37", "none has waited", async {
-        assert!(tokio::time::timeout(HANG, flood(10, 1)).await.is_err(), "none has waited");
-    })
-    .await;
+    assert!(tokio::time::timeout(HANG, flood(10, 1)).await.is_err(), "none has waited");
 }
 
 #[tokio::test]

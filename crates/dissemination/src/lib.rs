@@ -52,3 +52,15 @@ pub use message::{BundleShare, Grant, Message, Parcel};
 /// Tells one client from another, so that each gets its fair turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
+
+impl ClientId {
+    /// The id for a client's hash. Its top two bits are 01 for a client without a credential.
+    pub fn new(hash: u64, is_stranger: bool) -> Self {
+        Self(u64::from(is_stranger) << 62 | hash >> 2)
+    }
+
+    /// Whether it has no credential, and so may be one of many ids of one party.
+    pub fn is_stranger(self) -> bool {
+        self.0 >> 62 == 1
+    }
+}

@@ -109,11 +109,18 @@ impl Backend for NodeBackend {
     }
 
     fn submit(&self, client: ClientId, transfers: Vec<(TransferId, Transfer)>, answers: Answers) {
-        self.0.admission.submit(tidewater_validator::ClientId(client.0), transfers, answers);
+        self.0.admission.submit(
+            tidewater_validator::ClientId::new(client.0, client.is_stranger()),
+            transfers,
+            answers,
+        );
     }
 
     fn refusal(&self, client: ClientId, count: usize) -> Option<Refusal> {
-        let refusal = self.0.admission.refusal(tidewater_validator::ClientId(client.0))?;
+        let refusal = self
+            .0
+            .admission
+            .refusal(tidewater_validator::ClientId::new(client.0, client.is_stranger()))?;
         self.0.metrics.submitted.inc_by(count as u64);
         self.0.metrics.count_refusals(refusal.reason, count as u64);
         Some(refusal)

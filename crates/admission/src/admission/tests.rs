@@ -79,6 +79,27 @@ fn d1_under_overload_clients_get_equal_shares_however_much_they_offer() {
 }
 
 #[test]
+fn d1_strangers_that_are_new_each_time_do_not_keep_out_a_light_credential() {
+    let (mut admission, transfer) =
+        (with_room(Limits::default()), TestNetwork::new(1).transfer(0, 1, 5));
+    let (size_bytes, mut queued, mut refused) = (transfer.bytes().len() as i64, 0, 0);
+    for round in 0..1_000 {
+        admission.on_room(room((600 - queued) * size_bytes, 600 * size_bytes as u64), None);
+        for connection in 0..20 {
+            let stranger = ClientId::new((20 * round + connection) << 2, true);
+            queued += 10 - offer(&mut admission, stranger.0, &transfer, 10).len() as i64;
+        }
+        let refusals = offer(&mut admission, 0, &transfer, 2).len() as i64;
+        (refused, queued) = (refused + refusals, queued + 2 - refusals - 20);
+        admission.queue = Queue::new(GROUP_TRANSFERS);
+        if round % 100 == 0 {
+            admission.shares.sweep();
+        }
+    }
+    assert_eq!(refused, 0);
+}
+
+#[test]
 fn lower_limits_keep_new_transfers_out_and_drop_none_that_are_held() {
     let (network, usual) = (TestNetwork::new(1), Limits::default());
     for lower in [Limits { queue_bytes: 1, ..usual }, Limits { waiting_transfers: 1, ..usual }] {

@@ -4,6 +4,7 @@
 //! So does its answer, until the last byte has left.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Router;
 use axum::body::{Body, Bytes};
@@ -84,10 +85,15 @@ impl Door {
         call.overhead_paid().await;
         call.charge_overhead(1.0);
         let mut unserved = Unserved(Some(connection));
-        if !is_submission(&head)
+        let (is_submission, bad_submissions) =
+            (is_submission(&head), &call.account.bad_submissions);
+        if (!is_submission || bad_submissions.load(Relaxed) > 0)
             && let Err(busy) = call.caller().begin().await
         {
             return refusal(&head, busy.into()).map(|body| counted(body, call, Kept::Nothing));
+        }
+        if is_submission {
+            _ = bad_submissions.try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
         }
         let permission = Permission::shown_in(&head.headers, self.openness);
         head.extensions.insert(Service::new(self.backend.clone(), call.clone(), permission));
@@ -100,6 +106,8 @@ impl Door {
         // A gRPC call that fails outright has its status in its head.
         if response.status().is_success() && !response.headers().contains_key("grpc-status") {
             unserved.0 = None;
+        } else if is_submission && call.account.is_stranger() {
+            bad_submissions.fetch_add(1, Relaxed);
         }
         response.map(|body| counted(body, call, kept))
     }

@@ -75,6 +75,8 @@ pub(crate) struct Gate {
     stranger_limits: Limits,
     all_strangers: Arc<Mutex<Quota>>,
     max_strangers: usize,
+    /// Each connection from loopback is a stranger, but none may leave this debt behind.
+    loopbacks_bad_submissions: Arc<AtomicUsize>,
     /// Grows with the accounts that are in use, so that no flood has all swept for each connection.
     sweep_at: AtomicUsize,
 }
@@ -96,6 +98,7 @@ impl Gate {
             all_strangers: Arc::new(Mutex::new(all_strangers.shared())),
             max_strangers: 2 * config.max_connections,
             sweep_at: AtomicUsize::new(0),
+            loopbacks_bad_submissions: Arc::default(),
         }
     }
 
@@ -114,7 +117,17 @@ impl Gate {
         }
         let shared = Some(self.all_strangers.clone());
         let new = || {
-            Account::new(origin.to_string().as_bytes(), self.stranger_limits, shared, &self.readers)
+            let mut account = Account::new(
+                origin.to_string().as_bytes(),
+                self.stranger_limits,
+                shared,
+                &self.readers,
+            );
+            if address.ip().to_canonical().is_loopback() {
+                Arc::get_mut(&mut account).expect("it is new").bad_submissions =
+                    self.loopbacks_bad_submissions.clone();
+            }
+            account
         };
         strangers.entry(origin).or_insert_with(new).clone()
     }
@@ -140,6 +153,8 @@ pub(crate) struct Account {
     sure_calls: Arc<Semaphore>,
     /// Each call that waits in a line holds a clone.
     waiting: Arc<()>,
+    /// For each of a stranger's, one later submission waits for a turn, on whichever connection.
+    bad_submissions: Arc<AtomicUsize>,
     /// Ends a stranger's calls and connections, when another needs what it holds.
     pub eviction: Arc<Notify>,
 }
@@ -152,7 +167,7 @@ impl Account {
         readers: &Readers,
     ) -> Arc<Self> {
         let [a, b, c, d, e, f, g, h, ..] = <[u8; 32]>::from(Sha256::digest(name));
-        let id = ClientId(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
+        let id = ClientId::new(u64::from_le_bytes([a, b, c, d, e, f, g, h]), shared.is_some());
         let threads =
             if shared.is_some() { STRANGER_READ_THREADS } else { CREDENTIAL_READ_THREADS };
         let own = Mutex::new(Quota::new(limits, threads));
@@ -164,6 +179,7 @@ impl Account {
             readers: readers.clone(),
             sure_calls: Arc::new(Semaphore::new(SURE_CALLS)),
             waiting: Arc::default(),
+            bad_submissions: Arc::default(),
             eviction: Arc::default(),
         })
     }
@@ -636,9 +652,12 @@ mod tests {
         let hold = |host, bytes| stranger(&gate, host, 1).begin_call().unwrap().hold(bytes);
         let _held: Vec<_> = (0..1_900).map(|host| hold(host, 96 << 10)).collect();
         assert!(hold(1_900, 64 << 10).is_ok());
-        expect_failure("ports-31", "got no room", || {
-            assert!(hold(1_901, 128 << 10).is_ok(), "a page got no room");
-        });
+        assert!(hold(1_901, 128 << 10).is_ok(), "a page got no room");
+
+        let (reader, _page) = (stranger(&gate, 1_902, 1), hold(1_902, 4 << 20).unwrap());
+        let eviction = reader.eviction.notified();
+        let _more: Vec<_> = (2_000..2_100).map(|host| hold(host, 96 << 10).unwrap()).collect();
+        assert!(eviction.now_or_never().is_none(), "the page was the first to go");
     }
 
     #[test]

@@ -88,7 +88,7 @@ impl Quota {
 
     /// The quota of all strangers together.
     pub fn shared(self) -> Self {
-        Self { crowd: Some(Crowd::default()), ..self }
+        Self { crowd: Some(Crowd::new(self.limits.held_bytes())), ..self }
     }
 
     /// How much of `wanted` the client may hold on top of what it has. It may turn another out.
