@@ -44,7 +44,7 @@ pub(crate) struct Connection {
     pub passes: Arc<Passes>,
     /// A member may publish an address that cannot be used. It then counts as down.
     target: Result<Target, String>,
-    timeout: Duration,
+    pub timeout: Duration,
     channel: OnceLock<Way>,
 }
 

@@ -4,7 +4,6 @@ import json
 import time
 
 import pytest
-from expected_failure import expect_failure
 from test_one_liar import server, truth
 
 from tidewater import Client, Endpoint, Unavailable
@@ -31,5 +30,4 @@ def test_one_liar_does_not_choose_how_long_a_failing_read_takes(localnet):
         with pytest.raises(Unavailable):
             client.balance(localnet.alice.address, "USD")
     waited_s = asked_at[-1] - asked_at[0]
-    with expect_failure("known-30", "it waited as long as the liar asked"):
-        assert waited_s < WAIT_S, "it waited as long as the liar asked"
+    assert waited_s < WAIT_S, "it waited as long as the liar asked"

@@ -1,8 +1,9 @@
 //! A hedged read: asks as few validators as needed, in order of preference, and more if they are
-//! slow.
+//! slow. Once an honest one has failed, those that are left cannot hold it up if all of them may be liars.
 
 use std::slice;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -22,6 +23,11 @@ pub(super) struct HedgedRead<'a, Ask, Asking> {
     last_error: ReadError,
     denials: Denials,
     size: usize,
+    failures: usize,
+    /// How long one call may take.
+    timeout: Duration,
+    /// Since when only possible liars are left.
+    doubted_at: Option<Instant>,
 }
 
 impl<'a, Ask, Asking, T> HedgedRead<'a, Ask, Asking>
@@ -41,6 +47,9 @@ where
             last_error: ReadError::Unconfirmed,
             denials: Denials::default(),
             size: validators.len(),
+            failures: 0,
+            timeout: validators.first().map_or(Duration::ZERO, |it| it.connection.timeout),
+            doubted_at: None,
         }
     }
 
@@ -55,7 +64,12 @@ where
             let lacking = (wanted + self.spare).saturating_sub(self.asking.len());
             let more = self.unasked.by_ref().take(lacking);
             self.asking.extend(more.map(|validator| (self.ask)(validator)));
-            match timeout_at(self.widen_at, self.asking.next()).await {
+            if self.is_held_up() {
+                return Err(self.last_error.clone());
+            }
+            let next = timeout_at(self.widen_at, self.asking.next()).await;
+            self.failures += usize::from(matches!(next, Ok(Some(Err(_)))));
+            match next {
                 Ok(Some(Ok(answer))) => return Ok(answer),
                 Ok(Some(Err(_))) if matches!(self.last_error, ReadError::Forbidden(_)) => {}
                 Ok(Some(Err(error))) => {
@@ -65,6 +79,14 @@ where
                 Err(_) => {}
             }
         }
+    }
+
+    /// Whether more than f have failed, and the last f or fewer have since had the time for a call.
+    fn is_held_up(&mut self) -> bool {
+        let (now, left) = (Instant::now(), self.asking.len() + self.unasked.len());
+        3 * self.failures >= self.size
+            && 3 * left < self.size
+            && now - *self.doubted_at.get_or_insert(now) >= self.timeout
     }
 }
 
@@ -94,6 +116,23 @@ mod tests {
             waited_for += usize::from(read.next(wanted).await.unwrap());
         }
         assert!(waited_for <= 5, "it waited for {waited_for} liars");
+    }
+
+    #[tokio::test]
+    async fn one_liar_does_not_choose_how_long_a_failing_read_takes() {
+        let network = Network::of(TestNetwork::new(4).committee);
+        let config = ClientConfig { read_timeout: HEDGE_DELAY, ..ClientConfig::default() };
+        let validators = Client::new(network, config).unwrap().validators();
+        for (waiting, wait, is_awaited) in
+            [(1, 100 * HEDGE_DELAY, false), (2, 6 * HEDGE_DELAY, true)]
+        {
+            let ask = async |validator: &Validator| {
+                (validator.index.0 < waiting).then_some(()).ok_or(ReadError::Timeout)?;
+                tokio::time::sleep(wait).await;
+                Ok(())
+            };
+            assert_eq!(HedgedRead::new(&validators, ask).next(1).await.is_ok(), is_awaited);
+        }
     }
 
     #[tokio::test]

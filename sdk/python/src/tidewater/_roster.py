@@ -1,5 +1,6 @@
 """Which validators are asked in each epoch, and in what order. Whoever fails goes to the back."""
 
+import math
 import random
 import threading
 import time
@@ -27,6 +28,9 @@ T = TypeVar("T")
 # Each time that a read has lasted this long, twice as many validators are asked. No answer puts
 # that off, or liars that answer one after another would set the pace.
 _PATIENCE_S = 0.5
+# Once more than f validators have failed a read and at most f are left, those may all be liars.
+# They are asked again for only this long.
+_LAST_CHANCE_S = 2.0
 # A liar with retired keys would go on naming its old epoch, so everybody is asked this often.
 _REFRESH_INTERVAL_S, _REFRESH_RETRY_S = 30, 2
 # A client that has not refreshed for this long believes nothing until it has.
@@ -93,14 +97,20 @@ class Roster:
         asking: set[Future[T]] = set()
         spare, widen_at, is_over = 0, time.monotonic() + _PATIENCE_S, threading.Event()
         threads = ThreadPoolExecutor(len(unasked), initializer=partial(read_is_over.set, is_over))
+        size, failures, give_up_at = len(unasked), 0, math.inf
         try:
             while unasked or asking:
+                if 3 * (len(unasked) + len(asking)) < size <= 3 * failures:
+                    give_up_at = min(give_up_at, time.monotonic() + _LAST_CHANCE_S)
+                if time.monotonic() >= give_up_at:
+                    is_over.set()
                 if time.monotonic() >= widen_at:
                     spare, widen_at = 2 * spare + wanted, time.monotonic() + _PATIENCE_S
                 while unasked and len(asking) < wanted + spare:
                     asking.add(threads.submit(self.ask, ask, unasked.pop(0)))
                 done, asking = wait(asking, max(widen_at - time.monotonic(), 0), FIRST_COMPLETED)
                 for answer in done:
+                    failures += answer.exception() is not None
                     try:
                         yield answer.result()
                         wanted = max(wanted - 1, 1)

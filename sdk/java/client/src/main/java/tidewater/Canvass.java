@@ -19,6 +19,13 @@ final class Canvass<T> implements AutoCloseable {
    */
   private static final long PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /**
+   * Once more than f validators have failed and at most f are left, those may all be liars. They are
+   * asked again for only this long.
+   */
+  private static final long LAST_CHANCE_NS = TimeUnit.SECONDS.toNanos(2);
+
+  private final int size;
   private final Queue<Connection> unasked;
   private final CompletionService<T> answers;
   private final Roster.Question<T> question;
@@ -32,9 +39,12 @@ final class Canvass<T> implements AutoCloseable {
 
   private String denial;
   private int asking;
+  private int failures;
+  private Long doubtedAtNs;
   private long widenAtNs = System.nanoTime() + PATIENCE_NS;
 
   Canvass(List<Connection> line, Executor threads, int wanted, Roster.Question<T> question) {
+    this.size = line.size();
     this.unasked = new ArrayDeque<>(line);
     this.answers = new ExecutorCompletionService<>(threads);
     this.denialsLacking = (line.size() + 2) / 3;
@@ -54,6 +64,7 @@ final class Canvass<T> implements AutoCloseable {
         Connection connection = unasked.remove();
         answers.submit(() -> connection.askUntil(over, question));
       }
+      stopWaitingForLiars();
       Future<T> answer = answers.poll(widenAtNs - System.nanoTime(), TimeUnit.NANOSECONDS);
       if (answer == null) {
         continue;
@@ -64,6 +75,7 @@ final class Canvass<T> implements AutoCloseable {
         wanted = Math.max(1, wanted - 1);
         return value;
       } catch (ExecutionException error) {
+        failures++;
         failure = error.getCause().getMessage();
         if (error.getCause() instanceof UnavailableException it && it.isDenial) {
           denial = --denialsLacking <= 0 ? failure : null;
@@ -74,6 +86,15 @@ final class Canvass<T> implements AutoCloseable {
       throw new ForbiddenException(denial);
     }
     throw new UnavailableException(failure);
+  }
+
+  private void stopWaitingForLiars() {
+    if (doubtedAtNs == null && 3 * failures >= size && 3 * (asking + unasked.size()) < size) {
+      doubtedAtNs = System.nanoTime();
+    }
+    if (doubtedAtNs != null && System.nanoTime() - doubtedAtNs >= LAST_CHANCE_NS) {
+      close();
+    }
   }
 
   /** The calls that are still open are not tried again. */

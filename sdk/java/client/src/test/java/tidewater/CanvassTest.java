@@ -1,6 +1,7 @@
 package tidewater;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
@@ -43,6 +44,36 @@ class CanvassTest {
       }
     }
     assertTrue(waitedFor < 33, "it waited for every liar");
+  }
+
+  @Test
+  void oneLiarDoesNotChooseHowLongAFailingReadTakes() throws Exception {
+    var calls = new AtomicInteger();
+    var liar = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    liar.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            calls.incrementAndGet();
+            exchange.sendResponseHeaders(429, 0);
+            exchange.getResponseBody().write("{\"retry_after_ms\": 30000}".getBytes());
+          }
+        });
+    liar.start();
+    List<Connection> line = line(4, "http://127.0.0.1:" + liar.getAddress().getPort());
+    Roster.Question<String> question =
+        connection -> {
+          if (connection != line.get(0)) {
+            throw new UnavailableException("broken");
+          }
+          return connection.getPatiently("status").toString();
+        };
+    try (var answers = new Canvass<>(line, THREADS, 1, question)) {
+      assertThrows(UnavailableException.class, answers::next);
+    } finally {
+      liar.stop(0);
+    }
+    assertEquals(1, calls.get(), "it waited as long as the liar asked");
   }
 
   /** Each such thread has a socket, and a client may make many reads in a second. */
