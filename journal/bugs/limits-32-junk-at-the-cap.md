@@ -22,4 +22,7 @@ The helper batched all 2,000, which took half of its cap, and 99.5% of them were
 
 **What is left without fees.** The rate cap is the only bound: f times `author_rate_bytes_per_s`. Members can lower it by an amendment, or remove the author.
 
+**No lower bound exists.** Take a run in which 33 honest banks' customers pay each other at the cap. Liars with funded wallets can send the very same bytes, and lose no money.
+So any rule that stores less of the liars' run refuses as much of the honest one, and is only a lower cap. A rule against repeats would pass the test below, and leave the rate as it is.
+
 **Test.** `an_author_that_sends_only_repeats_cannot_go_on_filling_disks_at_its_cap`, which is expected to fail.

@@ -70,6 +70,16 @@ pub struct Credit {
     /// One of [`MAX_OUTSIZE_REPAIRS`]. It is taken only once the frame has arrived, so no peer can
     /// keep it by sending slowly.
     pub(crate) outsize_place: Option<OwnedSemaphorePermit>,
+    rate: Arc<Mutex<RateLimiter<Instant>>>,
+}
+
+impl Credit {
+    /// Counts so many more bytes towards the peer's rate, for a frame that was slow to read.
+    pub fn surcharge(&self, size_bytes: usize) {
+        if size_bytes > 0 {
+            self.rate.lock().spend(Instant::now(), size_bytes as u64);
+        }
+    }
 }
 
 /// One peer's allowance on one lane. It outlives connections, so reconnecting earns nothing.
@@ -79,7 +89,7 @@ pub(crate) struct Allowance {
     /// changes only their price, and no reader waits for more than there are.
     permits: usize,
     limit_bytes: AtomicUsize,
-    rate: Mutex<RateLimiter<Instant>>,
+    rate: Arc<Mutex<RateLimiter<Instant>>>,
     /// What we have asked for, and so is read without regard to the rate.
     invited_bytes: Mutex<usize>,
 }
@@ -91,7 +101,7 @@ impl Allowance {
             available: Arc::new(Semaphore::new(permits)),
             permits,
             limit_bytes: permits.into(),
-            rate: Mutex::new(RateLimiter::new(rate.bytes_per_second, rate.burst())),
+            rate: Mutex::new(RateLimiter::new(rate.bytes_per_second, rate.burst())).into(),
             invited_bytes: Mutex::new(0),
         }
     }
@@ -149,7 +159,7 @@ impl Allowance {
         let free_bytes = rated_bytes.min(*invited_bytes);
         *invited_bytes -= free_bytes;
         self.rate.lock().spend(now, (rated_bytes - free_bytes) as u64);
-        Credit { _permit: permit, outsize_place: None }
+        Credit { _permit: permit, outsize_place: None, rate: self.rate.clone() }
     }
 
     fn charge(&self, size_bytes: usize) -> u32 {

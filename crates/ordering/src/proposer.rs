@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Block, BlockBody, BlockHeader, Lane, Uptime, ValidatorIndex, codec};
+use tidewater_protocol::{Block, BlockBody, BlockHeader, Lane, Uptime, ValidatorIndex};
 
 use crate::blocks::Chain;
 use crate::outbox::Outbox;
@@ -101,7 +101,7 @@ impl Proposer {
     /// Liars can swell our blocks. They get three quarters of what a peer reads from us, or they
     /// would queue there, and our votes and pongs behind them (L2).
     fn interval_for_links(&self) -> Duration {
-        let bytes = self.recent.front().map_or(0, |last| codec::encoded_size(&last.block));
+        let bytes = self.recent.front().map_or(0, |last| last.block.rated_bytes());
         Duration::from_secs(4) * bytes as u32 / (3 * Lane::LEAST_CONTROL_BYTES_PER_S) as u32
     }
 

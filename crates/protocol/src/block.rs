@@ -127,6 +127,16 @@ enum Proofs {
 static EMPTY_BODY: LazyLock<BlockBody> = LazyLock::new(BlockBody::default);
 
 impl Block {
+    /// What it counts as towards a link's rate: its bytes, or more if it is dense with sheets and
+    /// rows. Those take several times longer to read than other bytes.
+    pub fn rated_bytes(&self) -> usize {
+        let parts_bytes = match self.proofs.as_deref() {
+            Some(Proofs::Body { surcharge_bytes, .. }) => *surcharge_bytes as usize / 2,
+            _ => 0,
+        };
+        codec::encoded_size(self).max(parts_bytes)
+    }
+
     /// A block as versions 1 and 2 made them, with a certificate for each batch. An empty block is
     /// the same in every version.
     pub fn new(header: BlockHeader, certificates: Vec<Certificate>) -> Self {

@@ -24,7 +24,7 @@ mod waiting;
 use std::time::Duration;
 
 pub use lines::{Party, READ_PARTS};
-pub use priority::{Priority, thread_cpu_time};
+pub use priority::{Priority, charge_thread, thread_cpu_time};
 pub use readers::{Readers, Turn};
 pub use schedule::{Rank, Schedule, Shift};
 pub use turns::Turns;

@@ -1,5 +1,6 @@
 //! Which threads give way when the kernel has more of them than cores.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -26,7 +27,16 @@ impl Priority {
     }
 }
 
-/// The CPU time that the calling thread has used.
+thread_local! {
+    static CHARGED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// The CPU time that the calling thread has used, with what it has been [charged](charge_thread).
 pub fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+    CHARGED.get() + clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+/// Counts CPU time as the calling thread's, because another has used it on its behalf.
+pub fn charge_thread(cpu: Duration) {
+    CHARGED.set(CHARGED.get() + cpu);
 }

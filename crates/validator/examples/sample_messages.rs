@@ -17,6 +17,7 @@ use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 use tidewater_validator::{
     CatchUpMessage, ClockMessage, ClockReport, Description, HandoverMessage, HistoryMessage,
     HistoryReply, HistoryRequest, Manifest, Message, ReadIndexMessage, ResultsMessage, SealMessage,
+    UplinkMessage,
 };
 
 struct Story {
@@ -198,6 +199,8 @@ impl Story {
             ReadIndexMessage::Reply(START_UPTIME, height).into(),
             Message::Clocks(ClockMessage::Question(ClockReport { ledger: START, wall: START })),
             Message::Clocks(ClockMessage::Answer(ClockReport { ledger: START, wall: START })),
+            Message::Uplink(UplinkMessage::Probe(START_UPTIME)),
+            Message::Uplink(UplinkMessage::Echo(START_UPTIME)),
         ]
     }
 }

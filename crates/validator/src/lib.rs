@@ -37,6 +37,7 @@ mod results;
 mod seals;
 mod signing;
 mod timekeeper;
+mod uplink;
 mod validator;
 
 pub use action::{Action, Event, Refusal};
@@ -65,4 +66,5 @@ pub use signing::{Contact, Unsigned};
 pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig, Room};
 pub use tidewater_ordering::{Anchor, Mark};
 pub use timekeeper::{ClockFault, ClockMessage, ClockReading, ClockReport, Timekeeper};
+pub use uplink::UplinkMessage;
 pub use validator::Validator;

@@ -9,7 +9,7 @@ use tidewater_protocol::{Batch, BatchHeader, Lane, codec};
 
 use crate::{
     CatchUpMessage, ClockMessage, HandoverMessage, HistoryMessage, ReadIndexMessage,
-    ResultsMessage, SealMessage,
+    ResultsMessage, SealMessage, UplinkMessage,
 };
 
 /// How the encoding of a push begins: it is the first kind of message of the first group.
@@ -39,6 +39,8 @@ pub enum Message {
     Seal(SealMessage),
     /// About the time.
     Clocks(ClockMessage),
+    /// About how full a link is.
+    Uplink(UplinkMessage),
 }
 
 impl Message {
@@ -55,6 +57,7 @@ impl Message {
             | Self::Handover(_)
             | Self::ReadIndex(_)
             | Self::Clocks(_)
+            | Self::Uplink(_)
             | Self::Results(_)
             | Self::Seal(_)
             | Self::History(_) => Lane::Control,
@@ -73,6 +76,20 @@ impl Message {
             return Some(Self::Dissemination(dissemination::Message::Push(batch)));
         }
         codec::decode::<Self>(bytes).ok().filter(|message| message.lane() == lane)
+    }
+
+    /// What a frame that was `decoded` so counts as towards its sender's rate, beyond its bytes.
+    /// A malformed one may have been all hollow blocks up to its last byte.
+    pub fn surcharge_bytes(decoded: Option<&Self>, size_bytes: usize) -> usize {
+        let blocks = match decoded {
+            None => return 2 * size_bytes,
+            Some(Self::Ordering(ordering::Message::Proposal(it))) => {
+                std::slice::from_ref(&it.block)
+            }
+            Some(Self::Ordering(ordering::Message::Blocks(blocks))) => blocks,
+            Some(_) => return 0,
+        };
+        blocks.iter().map(|it| it.rated_bytes()).sum::<usize>().saturating_sub(size_bytes)
     }
 
     /// The most memory that so many bytes from `lane` take once they are decoded. Lists of empty
@@ -124,6 +141,8 @@ impl Message {
             Self::Handover(HandoverMessage::Declaration(_)) => "declaration",
             Self::Clocks(ClockMessage::Question(_)) => "clocks-request",
             Self::Clocks(ClockMessage::Answer(_)) => "clocks",
+            Self::Uplink(UplinkMessage::Probe(_)) => "probe",
+            Self::Uplink(UplinkMessage::Echo(_)) => "echo",
             Self::ReadIndex(ReadIndexMessage::Request(_)) => "read-index-request",
             Self::ReadIndex(ReadIndexMessage::Reply(..)) => "read-index",
             Self::Results(ResultsMessage::Shares(_)) => "result-shares",

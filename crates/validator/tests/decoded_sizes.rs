@@ -156,3 +156,23 @@ fn a_hollow_block_is_read_and_measured_without_decoding_its_rows() {
     let count = ALLOCATIONS.get() - before;
     assert!(count < 40, "{count} allocations");
 }
+
+/// An empty sheet is three bytes, and takes as long to read as ten of any other kind (known-30).
+#[test]
+fn hollow_blocks_use_up_more_of_their_senders_rate_than_their_bytes_and_true_ones_do_not() {
+    let network = TestNetwork::new(100);
+    let batch = network.batch(0, START, &[network.transfer(0, 1, 1)]);
+    let sound = network.block(network.committee.root(), START, &[batch]);
+    let (signatures, sheets) = (vec![Ed25519Signature([0; 64])], vec![Sheet::default(); 16_000]);
+    let statements = Statements { signatures, sheets, ..Statements::default() };
+    let hollow =
+        Arc::new(Block::with_body(*sound.header(), BlockBody { statements, bundles: Vec::new() }));
+    let surcharge = |block: &Arc<Block>, junk: &[u8]| {
+        let message = Message::Ordering(ordering::Message::Blocks(vec![block.clone(); 3]));
+        let bytes = [&codec::encode(&message), junk].concat();
+        let decoded = Message::decode(message.lane(), &bytes.clone().into());
+        Message::surcharge_bytes(decoded.as_ref(), bytes.len()) as f64 / bytes.len() as f64
+    };
+    assert_eq!(surcharge(&sound, b""), 0.0);
+    assert!(surcharge(&hollow, b"") > 1.5 && surcharge(&hollow, b"?") > 1.5);
+}

@@ -124,3 +124,8 @@ fn signposts() {
 fn pieces() {
     fuzz("pieces", 5_000);
 }
+
+#[test]
+fn texts() {
+    fuzz("texts", 20_000);
+}

@@ -195,7 +195,5 @@ fn c4_liars_that_ask_for_old_blocks_do_not_fill_a_thin_link() {
     let run = simulate(&scenario.with_link_rate(300_000), None);
     assert_eq!(run.violations, []);
     assert!(run.latencies(0.0..20.0).all(|it| it.as_secs() < 1), "the link is too thin anyway");
-    expect_failure("limits-54", "the link is full", || {
-        assert!(run.wait_s(1.0, |_| true) < 3.0, "the link is full");
-    });
+    assert!(run.wait_s(1.0, |_| true) < 3.0, "the link is full");
 }

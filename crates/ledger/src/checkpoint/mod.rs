@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BlockResults, Governance, Timestamp};
+use tidewater_protocol::{BlockResults, Governance, Position, Timestamp};
 
 pub use self::capture::Capture;
 pub(crate) use self::capture::Changed;
@@ -25,6 +25,7 @@ pub use self::load::Malformed;
 use self::roll::{Mark, Roll, Rolls};
 pub use self::write::{Progress, Writing};
 use crate::cuts::Cuts;
+use crate::rows::AccountKey;
 use crate::table::RowNumber;
 use crate::{Bucket, Fingerprint, varint};
 
@@ -88,6 +89,14 @@ impl<F> Layout<F> {
     /// The names of its files, oldest first.
     pub fn files(&self) -> impl Iterator<Item = &F> {
         self.files.iter().map(|(_, name)| name)
+    }
+
+    /// The least that its different files must hold. A load takes the memory for all rows before it
+    /// reads any, so whoever doubts a layout must first see that so much exists.
+    pub fn least_bytes(&self) -> u64 {
+        let Rolls { accounts, controls, holds } = self.rolls;
+        u64::from(accounts.len) * size_of::<AccountKey>() as u64
+            + (u64::from(controls.len) + u64::from(holds.len)) * size_of::<Position>() as u64
     }
 
     fn roll(&self, table: TableName) -> Roll {

@@ -148,6 +148,20 @@ fn a_long_frame_shows_its_opening_once_before_it_is_delivered() {
 }
 
 #[test]
+fn a_surcharge_holds_back_the_next_frames() {
+    let mut configs = configs();
+    configs[1].roster.limits[Lane::Repair as usize].intake_rate =
+        Rate { bytes_per_second: 1_000, burst_bytes: 1_000_000 };
+    let [sender, receiver] = connect(configs);
+    assert!(sender.send(1, Lane::Repair, b"hollow"));
+    wait_until("it arrives", || receiver.mailbox.deliveries.lock().len() == 1);
+    receiver.mailbox.deliveries.lock()[0].credit.surcharge(2_000_000);
+    assert!(sender.send(1, Lane::Repair, b"next"));
+    std::thread::sleep(Duration::from_millis(300));
+    assert_eq!(receiver.mailbox.deliveries.lock().len(), 1);
+}
+
+#[test]
 fn what_was_invited_is_read_at_once_and_the_rest_is_not() {
     let mut configs = configs();
     configs[1].roster.limits[Lane::Repair as usize].intake_rate =

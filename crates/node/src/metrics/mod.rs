@@ -57,7 +57,7 @@ impl Traffic {
         let part = match message {
             Message::Dissemination(_) => "dissemination",
             Message::Ordering(_) => "ordering",
-            Message::CatchUp(_) => "catch-up",
+            Message::CatchUp(_) | Message::Uplink(_) => "catch-up",
             Message::Results(_) | Message::Seal(_) => "results",
             Message::History(_) => "history",
             Message::Handover(_) => "handover",

@@ -100,7 +100,9 @@ pub(crate) struct Decoder {
 impl Receiver for Decoder {
     fn on_delivery(&self, Delivery { epoch, from, lane, bytes, credit }: Delivery) {
         let Some(bytes) = self.mailboxes.chain_tag.read().strip(bytes) else { return };
-        match Message::decode(lane, &bytes) {
+        let decoded = Message::decode(lane, &bytes);
+        credit.surcharge(Message::surcharge_bytes(decoded.as_ref(), bytes.len()));
+        match decoded {
             Some(message) => {
                 self.metrics.received.count(&message, 1, bytes.len());
                 if let Message::Ordering(message) = &message

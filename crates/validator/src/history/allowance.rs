@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_history::Part;
+use tidewater_history::{FileId, Part};
 use tidewater_protocol::{Committee, PublicKey, RateLimiter, Uptime, ValidatorIndex};
 
-/// So many peers can draw at their full rate for ever.
+use super::repeats::{self, ServedFiles};
+
+/// So many peers can draw at their full rate for as long as there are new files for them.
 const FULL_RATES: f64 = 2.0;
 /// Any peer can for this long, whatever the others do. That is enough to join with a billion accounts.
 const SAVINGS: Duration = Duration::from_secs(600);
@@ -14,7 +16,19 @@ const SAVINGS: Duration = Duration::from_secs(600);
 const LONGEST_DEBT: Duration = Duration::from_secs(60);
 
 /// What each member has drawn, by its governance key. Liars can cause handovers, so it outlasts them.
-pub(crate) type Drawn = BTreeMap<PublicKey, RateLimiter>;
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Drawn {
+    accounts: BTreeMap<PublicKey, Account>,
+    files: ServedFiles,
+}
+
+#[derive(Clone, Debug)]
+struct Account {
+    /// Its share of what all may draw.
+    share: RateLimiter,
+    /// Its debt is all that it has drawn beyond [`repeats::BYTES_PER_S`].
+    total: RateLimiter,
+}
 
 /// Each peer is sure of one of f+1 shares, and may use what the others leave.
 #[derive(Debug)]
@@ -22,7 +36,8 @@ pub(crate) struct Allowance {
     bytes_per_s: f64,
     shares: u32,
     common: RateLimiter,
-    own: BTreeMap<ValidatorIndex, RateLimiter>,
+    own: BTreeMap<ValidatorIndex, Account>,
+    files: ServedFiles,
     /// How long a share takes to earn a peer's savings.
     saving_time: Duration,
 }
@@ -30,33 +45,49 @@ pub(crate) struct Allowance {
 impl Allowance {
     pub fn new(committee: &Committee, full_bytes_per_s: f64, mut drawn: Drawn) -> Self {
         let shares = committee.one_honest() as u32;
-        let own = members(committee).filter_map(|(peer, key)| Some((peer, drawn.remove(&key)?)));
+        let own =
+            members(committee).filter_map(|(peer, key)| Some((peer, drawn.accounts.remove(&key)?)));
         Self {
             bytes_per_s: full_bytes_per_s * FULL_RATES,
             shares,
             common: RateLimiter::of_time(Duration::from_secs(1)),
             own: own.collect(),
+            files: drawn.files,
             saving_time: SAVINGS.div_f64(FULL_RATES) * shares,
         }
     }
 
     pub fn drawn(&self, committee: &Committee) -> Drawn {
-        members(committee).filter_map(|(it, key)| Some((key, self.own.get(&it)?.clone()))).collect()
+        let accounts =
+            members(committee).filter_map(|(it, key)| Some((key, self.own.get(&it)?.clone())));
+        Drawn { accounts: accounts.collect(), files: self.files.clone() }
     }
 
     /// A client may wait for a small part, so that is allowed while a large one is still owed for.
     pub fn allows(&self, now: Uptime, peer: ValidatorIndex, size_bytes: u64) -> bool {
-        let spare = self.cost(2 * Part::MAX_BYTES.saturating_sub(size_bytes)) * self.shares;
-        self.own.get(&peer).is_none_or(|own| own.debt(shifted(now)) <= spare)
+        let spare_bytes = 2 * Part::MAX_BYTES.saturating_sub(size_bytes);
+        let spare = self.cost(spare_bytes) * self.shares;
+        let credit = self
+            .files
+            .credit(self.bytes_per_s / FULL_RATES * SAVINGS.as_secs_f64() + spare_bytes as f64);
+        let now = shifted(now);
+        self.own
+            .get(&peer)
+            .is_none_or(|own| own.share.debt(now) <= spare && own.total.debt(now) <= credit)
     }
 
-    pub fn spend(&mut self, now: Uptime, peer: ValidatorIndex, size_bytes: u64) {
+    pub fn spend(&mut self, now: Uptime, peer: ValidatorIndex, file: FileId, size_bytes: u64) {
+        self.files.note(file);
         let (now, cost) = (shifted(now), self.cost(size_bytes));
         self.common.spend_time(now, cost);
         self.common.forgive(now, LONGEST_DEBT);
-        let own = self.own.entry(peer).or_insert_with(|| RateLimiter::of_time(self.saving_time));
-        own.spend_time(now, cost * self.shares);
-        own.forgive(now, self.common.debt(now));
+        let own = self.own.entry(peer).or_insert_with(|| Account {
+            share: RateLimiter::of_time(self.saving_time),
+            total: RateLimiter::new(repeats::BYTES_PER_S, Duration::ZERO),
+        });
+        own.total.spend(now, size_bytes);
+        own.share.spend_time(now, cost * self.shares);
+        own.share.forgive(now, self.common.debt(now));
     }
 
     fn cost(&self, size_bytes: u64) -> Duration {

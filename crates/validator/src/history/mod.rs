@@ -10,6 +10,7 @@
 mod allowance;
 mod joiner;
 mod parts;
+mod repeats;
 mod reviews;
 mod server;
 mod slices;

@@ -91,7 +91,7 @@ impl Server {
         let lane = part.lane() % self.lanes.len();
         let began = self.reading_since.remove(&(peer, lane)).unwrap_or(now);
         self.lanes[lane].leave(began, peer, codec::encoded_size(&excerpt));
-        excerpt.iter().for_each(|it| self.allowance.spend(now, peer, it.0.len() as u64));
+        excerpt.iter().for_each(|it| self.allowance.spend(now, peer, part.file, it.0.len() as u64));
         actions.push(Action::send_to(peer, HistoryMessage::Part(part, excerpt)));
     }
 
@@ -145,7 +145,7 @@ mod tests {
     #[test]
     fn c4_liars_soon_draw_little_even_after_a_handover_and_a_joiner_among_them_is_not_slowed() {
         let committee = TestNetwork::new(100).committee;
-        let mut server = Server::new(&committee, Drawn::new());
+        let mut server = Server::new(&committee, Drawn::default());
         assert_eq!(draw(&mut server, 0..33, 0..600), 33 * 5);
         draw(&mut server, 0..33, 600..900);
         assert_eq!(draw(&mut server, 0..33, 900..1_200), 11);
@@ -156,14 +156,14 @@ mod tests {
 
     #[test]
     fn c4_two_peers_refill_at_their_full_rate_for_ever() {
-        let mut server = Server::new(&TestNetwork::new(100).committee, Drawn::new());
+        let mut server = Server::new(&TestNetwork::new(100).committee, Drawn::default());
         assert_eq!(draw(&mut server, 0..2, 0..3_600), 2 * 5);
     }
 
     /// Its savings last ten minutes. No refill asks for the same 8 MiB for twice as long.
     #[test]
     fn c4_one_liar_among_four_soon_draws_little() {
-        let mut server = Server::new(&TestNetwork::new(4).committee, Drawn::new());
+        let mut server = Server::new(&TestNetwork::new(4).committee, Drawn::default());
         let (kind, (number, hash)) = (FileKind::Chunk, Default::default());
         let (liar, file) = (ValidatorIndex(1), FileId { kind, number, hash, size_bytes: 8 << 20 });
         let (mut mib_by_minute, mut excerpt) = ([0; 20], Some(Excerpt(vec![0; 1 << 20])));
@@ -187,8 +187,32 @@ mod tests {
             }
         }
         let [first, .., last] = mib_by_minute.map(|mib| mib / 60);
-        tidewater_testkit::expect_failure("known-28", "it still draws 133 MiB/s", || {
-            assert!(last < first / 2, "it still draws {last} MiB/s");
+        assert!(last < first / 2, "it still draws {last} MiB/s");
+    }
+
+    /// 5,000 files are more than the sample holds, and take over an hour.
+    #[test]
+    fn c4_a_long_history_comes_at_the_full_rate_but_not_again_and_again() {
+        let (committee, peer) = (TestNetwork::new(4).committee, ValidatorIndex(1));
+        let (mut drawn, mut now) = (Drawn::default(), Uptime(0));
+        let served = [(); 4].map(|()| {
+            let mut allowance = Allowance::new(&committee, 150e6, drawn.clone());
+            let is_served = |&number: &u32| {
+                now = now + Duration::from_secs(1);
+                let hash = tidewater_protocol::Digest::blake3(&number.to_le_bytes());
+                let file = FileId {
+                    kind: FileKind::Chunk,
+                    number: Default::default(),
+                    hash,
+                    size_bytes: 150_000_000,
+                };
+                let is_allowed = allowance.allows(now, peer, Part::MAX_BYTES);
+                is_allowed.then(|| allowance.spend(now, peer, file, file.size_bytes)).is_some()
+            };
+            let count = (0..5_000).filter(is_served).count();
+            drawn = allowance.drawn(&committee);
+            count
         });
+        assert!(served[0] == 5_000 && (500..600).contains(&served[3]), "{served:?}");
     }
 }

@@ -106,7 +106,15 @@ impl SliceRelay {
         if peer == self.me {
             actions.push(Action::Read(Read::Gathered { peer, request, slices }));
         } else {
-            allowance.spend(now, peer, codec::encoded_size(&slices) as u64);
+            // Only a file that has been read is known to be real.
+            if !slices.is_empty() {
+                allowance.spend(
+                    now,
+                    peer,
+                    request.stripe.chunk,
+                    codec::encoded_size(&slices) as u64,
+                );
+            }
             actions.push(Action::send_to(peer, HistoryMessage::Slices(request, slices)));
         }
     }
@@ -133,7 +141,7 @@ mod tests {
     #[test]
     fn c4_a_peer_causes_one_read_at_a_time_and_none_by_answering_unasked() {
         let (committee, peer) = (TestNetwork::new(4).committee, ValidatorIndex(1));
-        let allowance = Allowance::new(&committee, 1e6, BTreeMap::new());
+        let allowance = Allowance::new(&committee, 1e6, Default::default());
         let (mut relay, mut actions) = (SliceRelay::new(&committee, ValidatorIndex(0)), Vec::new());
         let (kind, (number, hash)) = (FileKind::Chunk, Default::default());
         let chunk = FileId { kind, number, hash, size_bytes: 1 << 20 };

@@ -33,6 +33,7 @@ impl Validator {
                 self.history_server.on_request(peer, request, actions);
             }
             Message::Seal(SealMessage::Request(cuts)) => self.seals.on_request(peer, cuts, actions),
+            Message::Uplink(message) => self.uplink.on_message(now, peer, message, actions),
             // The timekeeper has had it.
             Message::Clocks(_) => {}
             Message::History(HistoryMessage::PartWanted(part)) => {

@@ -21,6 +21,7 @@ use crate::chain::{Chain, EarlyCommits};
 use crate::participation::VoteWatch;
 use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
+use crate::uplink::Uplink;
 use crate::{
     Action, Contact, Event, Execution, HandoverMessage, Hindrance, Input, JobOutcome, Loaded,
     Machine, Missing, Readiness, Refusal, Room, Status, Written, catch_up, handover, history,
@@ -49,6 +50,7 @@ pub struct Validator {
     parts: history::PartFetcher,
     slices: history::SliceRelay,
     history_server: history::Server,
+    uplink: Uplink,
     wholeness: history::Wholeness,
     vitals: ReadinessTracker,
     votes: VoteWatch,
@@ -75,9 +77,11 @@ impl Machine for Validator {
         if self.departure.is_some() {
             self.on_input_while_leaving(now, input, actions);
         } else {
+            let first = actions.len();
             self.on_input(now, input, actions);
             self.settle(now, actions);
             self.report_room(now, actions);
+            self.uplink.pace(now, actions, first);
         }
         self.leave(now, actions);
     }
@@ -104,6 +108,7 @@ impl Machine for Validator {
             .min(self.parts.next_wake())
             .min(self.slices.next_wake())
             .min(self.history_server.next_wake())
+            .min(self.uplink.next_wake())
             .min(self.wholeness.next_wake())
             .min(self.vitals.next_wake())
             .min(self.read_index.next_wake())

@@ -10,6 +10,7 @@ use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
 use crate::participation::VoteWatch;
 use crate::read_index::ReadIndex;
+use crate::uplink::Uplink;
 use crate::{Config, Restored, catch_up, handover, history, results, seals};
 
 impl Validator {
@@ -61,6 +62,7 @@ impl Validator {
             slices: history::SliceRelay::new(&committee, me),
             history_server: history::Server::new(&committee, restored.carryover.drawn.clone()),
             results: results::Collector::new(committee.clone(), me, executed.height),
+            uplink: Uplink::default(),
             results_server: results::Server::new(),
             seals: seals::Collector::new(committee.clone(), me, restored.sealed.clone()),
             wholeness: history::Wholeness::new(

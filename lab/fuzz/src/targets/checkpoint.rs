@@ -1,4 +1,4 @@
-//! The files of a checkpoint, with any contents: keys, accounts, settings, holds, ids and claims.
+//! A checkpoint, with any layout and contents: keys, accounts, settings, holds, ids and claims.
 //!
 //! If they load, the ledger is written and loaded again, and must then be written with the same
 //! bytes. Audits compare ledgers in that way.
@@ -51,13 +51,18 @@ fn load(layout: &Layout<u32>, files: &[Vec<u8>]) -> Result<Ledger, Malformed> {
 }
 
 pub fn examples() -> Vec<Vec<u8>> {
-    vec![codec::encode(&SOUND.1)]
+    vec![codec::encode(&*SOUND)]
 }
 
 pub fn run(input: &[u8]) -> bool {
-    let Ok(files) = codec::decode::<Vec<Vec<u8>>>(input) else { return false };
-    let Ok(ledger) = load(&SOUND.0, &files) else { return false };
+    let Ok((layout, files)) = codec::decode::<Checkpoint>(input) else { return false };
+    // An auditor refuses these before it loads them.
+    if layout.least_bytes() > input.len() as u64 {
+        return false;
+    }
+    let Ok(ledger) = load(&layout, &files) else { return false };
     let first = write(ledger);
+    assert!(first.0.least_bytes() <= first.1.concat().len() as u64, "an auditor would refuse it");
     let again = load(&first.0, &first.1).expect("what a ledger writes can be loaded");
     assert!(write(again) == first, "one ledger has two checkpoints");
     true

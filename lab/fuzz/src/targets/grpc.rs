@@ -3,7 +3,7 @@
 //! Protobuf bytes do not name their type, so every input is tried as every message.
 
 use prost::Message;
-use tidewater_protocol::{Batch, BatchDigest, Currency, Position};
+use tidewater_protocol::{Batch, BatchDigest, Currency, Position, codec};
 use tidewater_rpc::{
     Answer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus, Reason, Replies,
     SettingsQuery, StatementPage, StatementQuery, proto,
@@ -47,6 +47,13 @@ pub fn examples() -> Vec<Vec<u8>> {
             .encode_to_vec(),
         proto::GetBalanceRequest::from(BalanceQuery::latest(wallet, currency)).encode_to_vec(),
         proto::GetStatementRequest::from(statement).encode_to_vec(),
+        proto::GetHandoversResponse {
+            handovers: vec![
+                codec::encode(&NETWORK.hand_over(&NETWORK.committee, 1, &[1], |_| {})).into(),
+            ],
+        }
+        .encode_to_vec(),
+        codec::encode(super::orders::genesis_ledger().governance()).encode_to_vec(),
         status.encode_to_vec(),
     ]
 }
@@ -69,5 +76,7 @@ pub fn run(input: &[u8]) -> bool {
         | converts::<proto::GetBlocksResponse, BlockPage>(input)
         | converts::<proto::GetBatchesRequest, Vec<BatchDigest>>(input)
         | converts::<proto::GetBatchesResponse, Vec<Batch>>(input)
+        | converts::<proto::GetHandoversResponse, Vec<tidewater_protocol::CertifiedHandover>>(input)
+        | converts::<proto::GetGovernanceResponse, tidewater_protocol::Governance>(input)
         | converts::<proto::GetLogRequest, LogQuery>(input)
 }

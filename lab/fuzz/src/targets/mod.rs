@@ -17,6 +17,7 @@ mod sheet;
 mod signatures;
 mod signer;
 mod signposts;
+mod texts;
 
 /// One way into the system.
 #[derive(Clone, Copy)]
@@ -30,7 +31,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 17] = [
+pub const TARGETS: [Target; 18] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
@@ -48,4 +49,5 @@ pub const TARGETS: [Target; 17] = [
     Target { name: "sheet", examples: sheet::examples, run: sheet::run },
     Target { name: "signposts", examples: signposts::examples, run: signposts::run },
     Target { name: "pieces", examples: pieces::examples, run: pieces::run },
+    Target { name: "texts", examples: texts::examples, run: texts::run },
 ];

@@ -1,0 +1,82 @@
+use tidewater_history::{Excerpt, FileId, FileKind, Part};
+
+use super::*;
+use crate::HistoryMessage;
+
+const ANSWER_BYTES: usize = 256 << 10;
+
+fn part() -> Part {
+    let (kind, (number, hash)) = (FileKind::Chunk, Default::default());
+    Part::of(FileId { kind, number, hash, size_bytes: 1 << 20 }, 0, 1 << 20)
+}
+
+fn answer(peer: u16) -> Action {
+    let excerpt = Some(Excerpt(vec![0; ANSWER_BYTES]));
+    Action::send_to(ValidatorIndex(peer), HistoryMessage::Part(part(), excerpt))
+}
+
+/// Three peers ask without end for 20 s, over one first-in, first-out link. Gives the share of the
+/// link that they got in the second half, and the longest queue in milliseconds.
+fn flood(bytes_per_s: u64, round_trip_ms: u64) -> (f64, u64) {
+    let (mut uplink, mut echoes) = (Uplink::default(), VecDeque::new());
+    let (mut busy_until_us, mut longest_queue_us, mut sent_bytes) = (0, 0, 0);
+    for now_us in (1_000..20_000_000).step_by(1_000) {
+        let (now, mut actions) = (Uptime(now_us), Vec::new());
+        while let Some((_, echo)) = echoes.pop_front_if(|(due_us, _)| *due_us <= now_us) {
+            uplink.on_message(now, ValidatorIndex(9), UplinkMessage::Echo(echo), &mut actions);
+        }
+        actions.extend((uplink.waiting_answers as u16..6).map(|it| answer(it % 3)));
+        uplink.pace(now, &mut actions, 0);
+        for action in actions {
+            busy_until_us = now_us.max(busy_until_us);
+            if let Action::Send { message: Message::Uplink(UplinkMessage::Probe(at)), .. } = action
+            {
+                echoes.push_back((busy_until_us + 1_000 * round_trip_ms, at));
+            } else {
+                busy_until_us += ANSWER_BYTES as u64 * 1_000_000 / bytes_per_s;
+                sent_bytes += ANSWER_BYTES * usize::from(now_us > 10_000_000);
+            }
+            longest_queue_us = longest_queue_us.max(busy_until_us - now_us);
+        }
+    }
+    (sent_bytes as f64 / 10.0 / bytes_per_s as f64, longest_queue_us / 1_000)
+}
+
+#[test]
+fn c4_answers_get_much_of_any_link_and_leave_only_a_short_queue_on_it() {
+    for bytes_per_s in [2_500_000, 12_000_000, 125_000_000] {
+        for round_trip_ms in [1, 60, 300] {
+            let (share, queue_ms) = flood(bytes_per_s, round_trip_ms);
+            assert!(
+                share > 0.25 && queue_ms < 900,
+                "{bytes_per_s} B/s, {round_trip_ms} ms: {share}, {queue_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn c4_a_modest_peer_goes_first_and_nothing_is_read_for_one_whose_answers_wait() {
+    let (mut uplink, now) = (Uplink::default(), Uptime(1));
+    let read = |peer| Action::Read(Read::Part { peer: ValidatorIndex(peer), part: part() });
+    let mut actions = vec![answer(1), answer(1), answer(1), read(1)];
+    uplink.pace(now, &mut actions, 0);
+    assert_eq!((actions.len(), uplink.waiting_answers), (4, 1), "two answers and their probes");
+
+    let mut actions = vec![answer(2), read(3)];
+    for guess in [9, 1].map(Uptime) {
+        uplink.on_message(now, ValidatorIndex(1), UplinkMessage::Echo(guess), &mut actions);
+    }
+    uplink.pace(now, &mut actions, 0);
+    assert!(matches!(actions[..], [Action::Read(_)]), "a guess has counted");
+
+    // Without any echo, as among peers of an earlier release, answers still leave.
+    let mut actions = Vec::new();
+    uplink.pace(uplink.next_wake(), &mut actions, 0);
+    assert!(matches!(
+        actions[..],
+        [Action::Send { to: Recipients::One(ValidatorIndex(2)), .. }, _]
+    ));
+    uplink.pace(uplink.next_wake(), &mut actions, 2);
+    assert!(matches!(actions[2..], [Action::Send { .. }, Action::Read(_), _]));
+}
