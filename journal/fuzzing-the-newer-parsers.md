@@ -15,6 +15,9 @@ Each of these targets ran under libFuzzer for five minutes, on a crowded machine
 | `documents` | 2,473,000 | `signer` | 70,000 |
 | `figures` | 3,975,000 | `signposts` | 234,000 |
 
+We then added the target `texts`, let `checkpoint` change the layout, and gave `grpc` the answers about handovers and governance. They ran 2,275,000, 1,761,000 and 3,180,000 times.
+`proofs`, `client-port` and `peer` ran again after passes were bound and links were probed. None failed.
+
 Some parsers are private to a program. For those we damaged real files at random, without coverage, and ran the release build. Nothing panicked.
 
 | input | command | runs |

@@ -7,6 +7,7 @@
 **What failed.** We once let a newcomer turn out whoever held more than it did so far. Its page got room, but then it held the most, and the next small request turned it out.
 
 **Fix.** Only old memory counts in who gives way, and as many go as the page needs. Age is counted in bytes handed out, and not in seconds. So at most half of the memory is ever new, however fast attackers come again.
+At first a newcomer also turned out its equal, which an older test caught. Such a one is still refused.
 
 **Test.** `many_addresses_with_a_little_memory_each_leave_room_for_a_page`, which was marked. It now also shows that the page outlasts later requests.
 

@@ -63,7 +63,8 @@ impl Crowd {
             && wanted <= free
             && own + wanted <= limit / LARGEST_CLAIM_PARTS
         {
-            let is_freed = self.free_old_bytes(stranger, wanted + limit / PARTS - free);
+            let is_freed =
+                self.free_old_bytes(stranger, own + wanted, wanted + limit / PARTS - free);
             return if is_freed { wanted } else { open };
         }
         let counted = |holder: &Holder| match stock {
@@ -87,9 +88,12 @@ impl Crowd {
 
     /// Turns out those with the most old memory, if they have more than the stranger, until `lacking_bytes`
     /// will be free. Says whether there were any.
-    fn free_old_bytes(&self, stranger: &Account, lacking_bytes: usize) -> bool {
+    fn free_old_bytes(&self, stranger: &Account, claim_bytes: usize, lacking_bytes: usize) -> bool {
         let own = self.holders.get(&stranger.id).map_or(0, |it| self.old_bytes(it));
-        let ranks = self.holders.iter().map(|(id, holder)| (self.old_bytes(holder), id));
+        // To replace one holding by its equal would only waste the work that is done.
+        let others =
+            self.holders.iter().filter(|it| it.1.held[Stock::Bytes as usize] != claim_bytes);
+        let ranks = others.map(|(id, holder)| (self.old_bytes(holder), id));
         let (mut ranks, mut freed_bytes) =
             (BinaryHeap::from_iter(ranks.filter(|it| it.0 > own)), 0);
         while freed_bytes < lacking_bytes
