@@ -90,14 +90,13 @@ impl Crowd {
     /// will be free. Says whether there were any.
     fn free_old_bytes(&self, stranger: &Account, claim_bytes: usize, lacking_bytes: usize) -> bool {
         let own = self.holders.get(&stranger.id).map_or(0, |it| self.old_bytes(it));
-        // To replace one holding by its equal would only waste the work that is done.
-        let others =
-            self.holders.iter().filter(|it| it.1.held[Stock::Bytes as usize] != claim_bytes);
-        let ranks = others.map(|(id, holder)| (self.old_bytes(holder), id));
+        let ranks = self.holders.iter().map(|(id, holder)| (self.old_bytes(holder), id));
         let (mut ranks, mut freed_bytes) =
             (BinaryHeap::from_iter(ranks.filter(|it| it.0 > own)), 0);
         while freed_bytes < lacking_bytes
             && let Some((_, id)) = ranks.pop()
+            // To replace one holding by its equal would only waste the work that is done.
+            && self.holders[id].held[Stock::Bytes as usize] != claim_bytes
         {
             freed_bytes += self.holders[id].held[Stock::Bytes as usize];
             self.holders[id].eviction.notify_waiters();

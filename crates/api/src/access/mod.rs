@@ -656,7 +656,7 @@ mod tests {
 
         let (reader, _page) = (stranger(&gate, 1_902, 1), hold(1_902, 4 << 20).unwrap());
         let eviction = reader.eviction.notified();
-        let _more: Vec<_> = (2_000..2_100).map(|host| hold(host, 96 << 10).unwrap()).collect();
+        let _more: Vec<_> = (2_000..2_100).map(|host| hold(host, 90 << 10).unwrap()).collect();
         assert!(eviction.now_or_never().is_none(), "the page was the first to go");
     }
 
