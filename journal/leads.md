@@ -9,6 +9,7 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 - If b1e7e849 has upgraded an early network on which a member moved during an amendment that then lapsed, a replay gives other checkpoints.
 - A refilled member of version 1 converts to very long lists of checkpoints.
+- A member that leaves erases its key before any archive has the handover. If over f leave and that handover is lost, only their backups make a quorum.
 
 ## Not tried since the fixes
 

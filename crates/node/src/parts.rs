@@ -120,7 +120,11 @@ impl Parts {
         // The ledger hands over before the seat does.
         let is_retiring = governance.epoch() > seat.committee.epoch()
             && seat.keys.place_in(governance.configuration()).is_none();
-        match self.archiving.history.standing().reached_epoch() {
+        let standing = self.archiving.history.standing();
+        match standing.reached_epoch() {
+            None if standing.holds_undone_blocks() => {
+                Some("the archive holds undone blocks, so move it away, and begin a new one")
+            }
             None => Some("the archive lacks something that a rebuild needs"),
             Some(epoch) => {
                 let is_unarchived = epoch < seat.committee.epoch() && seat.has_retired(first_keys);

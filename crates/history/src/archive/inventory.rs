@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use itertools::Itertools;
-use tidewater_protocol::{BlockDigest, Cut, CutNumber, Epoch, Height, Seal};
+use tidewater_protocol::{BlockDigest, Cut, CutNumber, Epoch, Height, Seal, Timestamp};
 use tidewater_storage::Error;
 use tidewater_storage::disk::Caching;
 
@@ -27,6 +27,8 @@ const READ_HANDOVERS: u32 = 16;
 pub enum Lack {
     /// The newest seal.
     Seal,
+    /// A newest seal of this log. A further one is of a log that an accepted loss has undone.
+    TrueSeal,
     /// The handover that begins this epoch.
     Handover(Epoch),
     /// The blocks between the newest seal and a later handover.
@@ -41,6 +43,7 @@ impl fmt::Display for Lack {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&match *self {
             Self::Seal => "its newest seal".into(),
+            Self::TrueSeal => "a true newest seal: it holds undone blocks, so move it away".into(),
             Self::Handover(epoch) => handover_name(epoch),
             Self::Blocks => "the blocks that lead to its newest handover".into(),
             Self::Table(group) => table_name(group),
@@ -56,6 +59,8 @@ pub struct Inventory {
     pub epoch: Epoch,
     /// The newest seal.
     pub seal: Option<Seal>,
+    /// The time of the last block under that seal.
+    pub sealed_at: Timestamp,
     /// The cut and the files of the checkpoint from which it would start.
     pub base: Option<(CutNumber, Vec<FileId>)>,
     /// The chunks that it would replay, newest first, down to the first group that lacks any.
@@ -80,11 +85,12 @@ impl Archive {
             let mut items = self.items(&name);
             if let (Some(Ok(Item::Seal(seal))), Some(Ok(Item::Cuts(cuts)))) =
                 (items.next(), items.next())
-                && cuts.last().is_some_and(|cut| cut.number == seal.statement.seal.cut)
+                && let Some(last) = cuts.last().filter(|cut| cut.number == seal.statement.seal.cut)
                 && items.all(|item| item.is_ok())
             {
                 (inventory.epoch, inventory.seal) =
                     (seal.statement.epoch, Some(seal.statement.seal));
+                inventory.sealed_at = last.last_timestamp;
                 self.add_files(seal.statement.seal.cut, &cuts, &mut inventory)?;
             } else {
                 inventory.lacks.insert(Lack::Seal);

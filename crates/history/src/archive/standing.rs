@@ -53,6 +53,11 @@ impl Standing {
         state.lacks.is_empty().then_some(state.reached)
     }
 
+    /// Whether the archive ends with blocks that an accepted loss has undone.
+    pub fn holds_undone_blocks(&self) -> bool {
+        self.0.lock().lacks.contains(&Lack::TrueSeal)
+    }
+
     /// Whether a lack stays because the archive is out of reach, or takes nothing.
     pub fn is_refused(&self) -> bool {
         self.0.lock().is_refused
@@ -95,6 +100,13 @@ impl Standing {
             .is_some_and(|seal| matches!(table.seal(seal.cut), Ok(Some(own)) if own != seal));
         if is_foreign || inventory.seal.map(|it| it.cut) < cut {
             inventory.lacks.insert(Lack::Seal);
+        }
+        // Within one log, a later cut has a later time.
+        if let Some((seal, own)) = inventory.seal.zip(table.newest())
+            && seal.cut > own.number
+            && inventory.sealed_at < own.last_timestamp
+        {
+            inventory.lacks.insert(Lack::TrueSeal);
         }
         if inventory.epoch < epoch {
             inventory.lacks.insert(Lack::Handover(epoch));

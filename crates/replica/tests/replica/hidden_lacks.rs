@@ -84,3 +84,21 @@ fn a6_a_review_and_a_stop_read_the_archived_copy_of_an_old_local_chunk() {
         assert!(stops(&rig) && rig.archive().gives_back(FileId::chunk(&rig.cuts()[0])).unwrap());
     }
 }
+
+/// The undone log had more cuts, so its last seal passes for the newest.
+#[test]
+fn a6_an_archive_with_a_further_seal_of_an_undone_log_is_not_complete() {
+    let other = History::of(tidewater_testkit::TestNetwork::with_cuts(4, 200));
+    let (history, undone) = (History::new(), voter(&other, HEIGHT / 2));
+    let mut rig = voter(&history, HEIGHT);
+    assert!(stops(&undone) && stops(&rig));
+    let store = rig.objects();
+    let mut objects = store.objects.lock();
+    let prefix = objects.keys().next().unwrap().split_once('/').unwrap().0.to_owned();
+    for (name, object) in undone.objects().objects.lock().clone() {
+        objects.entry(format!("{prefix}/{}", name.split_once('/').unwrap().1)).or_insert(object);
+    }
+    drop(objects);
+    assert!(!rig.stays() && !stops(&rig));
+    assert!(rig.reader().history().standing().holds_undone_blocks());
+}
