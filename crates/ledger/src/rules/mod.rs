@@ -109,7 +109,7 @@ impl Entry<'_> {
     pub fn pay_plainly(&mut self, id: &TransferId, leg: &Leg, reference: &Reference) -> Outcome {
         let signers = &[Signatory::first_key_of(leg.from)];
         let payer = self.controls.find(self.parties[0][0]);
-        if payer.is_some_and(|row| self.controls.table[row].policy.is_some()) {
+        if payer.is_some_and(|row| self.is_guarded(&self.controls.table[row])) {
             let (id, reference, memo) = (*id, *reference, Digest::default());
             let request = Request { id, signers, reference, claims: false, memo };
             return outcome(self.spend(&request, std::slice::from_ref(leg), None));

@@ -205,6 +205,18 @@ fn e31_outlasts_the_removal_of_the_policy() {
 }
 
 #[test]
+fn e31_outlasts_it_for_a_plain_transfer_by_the_wallets_first_key_too() {
+    let (mut books, first) = (Books::new(), (ALICE, ALICE));
+    books.change(&[first, B], 0, books.two_of(&[ALICE, B.1, C.1])).unwrap();
+    let plain = books.network.transfer(ALICE, BOB, 500);
+    let order = books.network.draft(&[B, C], books.to_bob(500));
+    let order = books.network.cosign(&[B, C], &Order { reference: plain.reference(), ..order });
+    assert_eq!(books.send_at(1, order), Ok(()));
+    books.change(&[first, B], 1, Setting::Policy(None)).unwrap();
+    assert_eq!(books.send_at(900, plain), Err((0, DuplicateReference)));
+}
+
+#[test]
 fn e28_an_issuers_lone_key_neither_mints_much_nor_freezes() {
     let (mut books, [a, b, _]) = (Books::new(), KEYS.map(|key| (BANK, key)));
     let (supply, mint) = (books.supply(), [(BANK, BOB, USD, 5_000)]);
