@@ -8,9 +8,9 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
-    Action, Balance, Change, Committee, Currency, CurrencyRules, Governance, GovernanceEntry,
-    Handover, Leg, OpeningBalances, Outcome, PublicKey, Reference, Rejection, Setting, Settings,
-    Signatory, Timestamp, Transfer, TransferId, WalletId,
+    Action, AddedParameter, Balance, Change, Committee, Currency, CurrencyRules, Governance,
+    GovernanceEntry, Handover, Leg, OpeningBalances, Outcome, PublicKey, Reference, Rejection,
+    Setting, Settings, Signatory, Timestamp, Transfer, TransferId, WalletId,
 };
 
 use self::holds::OpenHold;
@@ -603,7 +603,10 @@ impl Replay {
     }
 
     fn is_full(&self, counts: &HashMap<Currency, u64>, currency: Currency) -> bool {
-        let limit = self.governance.configuration().most_settings();
+        let configuration = self.governance.configuration();
+        let unstated = if configuration.version >= 6 { 1_000_000 } else { 1 << 32 };
+        let limit =
+            *configuration.parameters.added.get(&AddedParameter::MaxSettings).unwrap_or(&unstated);
         counts.get(&currency).copied().unwrap_or(0) >= limit
     }
 
