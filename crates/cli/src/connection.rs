@@ -90,12 +90,12 @@ impl Chain {
         Ok(saved.into_iter().chain(self.trust_handover).collect())
     }
 
-    /// As [`Self::open`], for a verdict. A mistyped name must not let retired keys count again.
-    pub fn open_existing(&self) -> anyhow::Result<(Genesis, Arc<Network>)> {
+    /// Comes before any verdict. A mistyped name must not let retired keys count again.
+    pub fn check_exists(&self) -> anyhow::Result<()> {
         if let Some(path) = &self.handovers {
             files::read(path).context("--handovers names no file; `tidewater status` makes one")?;
         }
-        self.open()
+        Ok(())
     }
 
     /// Genesis and the saved handovers. This asks no validator.

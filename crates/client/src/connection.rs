@@ -9,7 +9,7 @@ use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{NodeStatus, proto};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{self, Certificate, ClientTlsConfig};
-use tonic::{Request, Response, Status, Streaming};
+use tonic::{Code, Request, Response, Status, Streaming};
 
 use crate::detour::Way;
 use crate::dissent::Witness;
@@ -203,8 +203,14 @@ impl Connection {
         &self,
         call: impl Future<Output = Result<Response<T>, Status>>,
     ) -> Result<T, ReadError> {
-        let response = tokio::time::timeout(self.timeout, call).await;
-        Ok(response.map_err(|_| ReadError::Timeout)??.into_inner())
+        let is_pass_in_doubt = self.network.has_bound_passes().is_none();
+        match tokio::time::timeout(self.timeout, call).await.map_err(|_| ReadError::Timeout)? {
+            // An older validator may take the whole pass, once a quorum has answered.
+            Err(status) if is_pass_in_doubt && status.code() == Code::PermissionDenied => {
+                Err(ReadError::Unconfirmed)
+            }
+            response => Ok(response?.into_inner()),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The passes that a client shows when it reads.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, SystemTime};
 
@@ -8,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{NetworkId, Pass, Scope, Timestamp, WalletId, WalletKey};
 use tonic::Request;
 
-use crate::{Client, SignError, Signer, Validator};
+use crate::{Client, Network, SignError, Signer, Validator};
 
 /// The life of a pass that the client signs. It need only outlast a clock's error.
 const LIFETIME: Duration = Duration::from_hours(48);
@@ -55,15 +56,28 @@ impl Client {
     }
 }
 
+impl Network {
+    /// It is `None` while the newest known epoch has none, and may have ended long ago.
+    pub(crate) fn has_bound_passes(&self) -> Option<bool> {
+        let has_heard_quorum = self.refreshes.has_heard_quorum.load(Relaxed);
+        Some(self.committee().configuration().has_bound_passes())
+            .filter(|&it| it || has_heard_quorum)
+    }
+}
+
 impl Validator {
     /// A request with a member's pass, or else with that of the first of `wallets` that has one.
     pub(crate) fn request_as<T>(&self, wallets: &[WalletId], message: T) -> Request<T> {
         let (mut request, committee) =
             (self.connection.request(message), self.connection.network.committee());
         if let Some(pass) = self.connection.passes.covering(wallets, committee.network()) {
-            let digits = match committee.configuration().has_bound_passes() {
-                true => pass.bound_to(committee.network(), self.voting_key).to_string(),
-                false => pass.to_string(),
+            // A caller may keep this validator while its member changes keys.
+            let mut members = committee.configuration().validators.iter();
+            let member = members.find(|it| it.governance_key == self.member);
+            let audience = member.map_or(self.voting_key, |it| it.public_key);
+            let digits = match self.connection.network.has_bound_passes() {
+                Some(false) => pass.to_string(),
+                _ => pass.bound_to(committee.network(), audience).to_string(),
             };
             request
                 .metadata_mut()
@@ -142,7 +156,7 @@ fn sign(
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    use std::sync::atomic::AtomicU32;
 
     use super::*;
 

@@ -4,6 +4,7 @@
 //! client asks the whole committee before it believes its first answer, and regularly after that.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
@@ -23,6 +24,8 @@ const MAX_AGE: Duration = Duration::from_secs(60);
 pub(crate) struct Refreshes {
     latest: Mutex<Option<Refresh>>,
     asking: Arc<tokio::sync::Mutex<()>>,
+    /// Whether a quorum has ever said that our newest epoch goes on.
+    pub has_heard_quorum: AtomicBool,
     /// Held while handovers are fetched.
     pub fetching: tokio::sync::Mutex<()>,
 }
@@ -75,6 +78,7 @@ impl Directory {
             let asking = tokio::time::timeout(CONNECT_TIMEOUT, self.ask(&roster));
             let has_quorum = asking.await.unwrap_or(false);
             if !self.has_ended(&roster) {
+                self.network.refreshes.has_heard_quorum.fetch_or(has_quorum, Relaxed);
                 let next_after = if has_quorum { REFRESH_INTERVAL } else { LEAST_GAP };
                 let refresh = Refresh { at: SystemTime::now(), next_after };
                 *self.network.refreshes.latest.lock() = Some(refresh);

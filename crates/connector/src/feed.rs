@@ -110,7 +110,7 @@ impl Feed<'_> {
                 if !self.compare_with_the_log().await? {
                     return Err(ReadError::Unconfirmed.into());
                 }
-                if !self.store.reread_the_unproven(self.watchlist.first).await? {
+                if !self.store.reread_the_unproven().await? {
                     tied_at = Some(cursor.next_position);
                 }
                 continue;

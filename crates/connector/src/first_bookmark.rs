@@ -39,16 +39,16 @@ impl Store {
         Ok((age > 0 || !is_long_enough).then_some(sound))
     }
 
-    /// Takes the feed back to its last movement, or else to `first`. Nothing shows that the stretch since
+    /// Takes the feed back to its last movement. Nothing shows that the stretch since
     /// then was of this log. Says whether there was such a stretch.
-    pub(crate) async fn reread_the_unproven(&self, first: Position) -> sqlx::Result<bool> {
+    pub(crate) async fn reread_the_unproven(&self) -> sqlx::Result<bool> {
         let select = query_as(
             "SELECT next_position, (SELECT max(number) FROM movements), (SELECT min(since) FROM watched) \
             FROM feed GROUP BY only_row",
         );
         let (reached, last, since): (i64, Option<i64>, Option<i64>) =
             select.fetch_one(&self.readers).in_time().await?;
-        let proven = last.map_or(first.0.cast_signed(), |it| (it - 1) / NUMBERS_PER_POSITION + 1);
+        let proven = last.map_or(0, |it| (it - 1) / NUMBERS_PER_POSITION + 1);
         let start = proven.max(since.unwrap_or(reached));
         if start < reached {
             let mut change = self.begin().await?;

@@ -39,12 +39,13 @@ pub(crate) fn customer_in(memo: &str) -> Option<String> {
     checked_number(memo.strip_prefix(MEMO_PREFIX)?.split(' ').next()?).map(Into::into)
 }
 
-/// The wallet whose customer the memo names: the only one that is paid, or else the one that follows the
-/// number as `at:ADDRESS`. The legs cannot tell a provider from a payee that pays a fee.
+/// The wallet whose customer the memo names: the one that follows the number as `at:ADDRESS`, or else the
+/// only one that is paid. The legs cannot tell a provider from a payee that pays a fee.
 pub(crate) fn payee_of(legs: &[Leg], memo: &str) -> Option<WalletId> {
-    let mut paid = legs.iter().map(|it| it.to);
-    let only = paid.next().filter(|&first| paid.all(|it| it == first));
-    only.or_else(|| memo.split(' ').nth(1)?.strip_prefix("at:")?.parse().ok())
+    match memo.split_whitespace().nth(1).and_then(|it| it.strip_prefix("at:tw1")) {
+        Some(rest) => format!("tw1{rest}").parse().ok(),
+        None => legs.first().map(|it| it.to).filter(|&first| legs.iter().all(|it| it.to == first)),
+    }
 }
 
 /// The check digits are ISO 7064's MOD 97-10, as in an IBAN. A 1 goes in front, so that leading zeros count.
@@ -79,6 +80,17 @@ impl TryFrom<String> for Payee {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_memo_that_names_another_wallet_is_not_for_the_only_payee() {
+        let [to, named] = [1, 2].map(|it| tidewater_testkit::wallet_key(it).id());
+        let legs = [Leg { from: to, to, currency: tidewater_protocol::Currency::USD, amount: 1 }];
+        let payee = |words: &str| payee_of(&legs, &format!("customer:007-84 {words}"));
+        assert_eq!(
+            [&format!("at:{named}"), "at:tw1typo", "at:noon"].map(payee),
+            [Some(named), None, Some(to)]
+        );
+    }
 
     #[test]
     fn a_mistyped_number_names_no_customer() {

@@ -79,6 +79,7 @@ pub struct Audit {
 
 impl Audit {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        self.connection.chain.check_exists()?;
         let (genesis, opening_path, mut source) = self.open()?;
         let newest = source.height().map_err(anyhow::Error::from_boxed)?;
         let last = self.until.map_or(newest, Height);
@@ -325,7 +326,11 @@ impl Remote {
     ) -> Result<T, SourceError> {
         for _ in 0..RETRIES {
             match self.runtime.block_on(call()) {
-                Err(error) if error.is_declined_for_now() => std::thread::sleep(RETRY_DELAY),
+                Err(error) if error.is_declined_for_now() => {
+                    std::thread::sleep(RETRY_DELAY);
+                    // It may have new keys, to which the pass must be bound.
+                    _ = self.runtime.block_on(self.validator.status());
+                }
                 outcome => return Ok(outcome?),
             }
         }

@@ -94,7 +94,8 @@ pub struct Verify {
 impl Verify {
     /// The handovers that this machine has kept come first. The file's own can only add later ones.
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let mut epochs = self.chain.open_existing()?.1.epochs();
+        self.chain.check_exists()?;
+        let mut epochs = self.chain.open()?.1.epochs();
         let what = "a proof (for a receipt, use `tidewater receipt verify`)";
         let Saved { proof, chain } = files::read_json(&self.file, what)?;
         let forged = |why: String| {

@@ -201,35 +201,71 @@ fn so_does_one_whose_database_was_lost_too() {
     wait_for(&Connector::start(&folder, ""), &["2.00", "3.00"]);
 }
 
-/// A feed of Carol's has read 1.00 for this wallet, and has no bookmark. That is undone, and she gets 2.00 and 3.00.
-fn after_a_loss_without_bookmarks(folder: &Folder, undone_payee: &str) -> (Localnet, Connector) {
-    let (localnet, go_back) = network_that_can_go_back(folder);
-    let connector = Connector::start(folder, "");
-    watch(folder, &connector, CAROL);
-    pay(folder, undone_payee, "1");
+/// Leaves a database of b1e7e849 at position 2. It has Bob's first 25.00, has then read 1.00 for this
+/// wallet, and has only then begun to watch Carol.
+fn make_an_old_database(folder: &Folder, payee: &str) {
+    let connector = Connector::start(folder, "--database sqlite:new?mode=rwc");
+    connector.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 })));
+    pay(folder, payee, "1");
     eventually("it has caught up", || connector.call("status", None).1["next_position"] == 2);
+    watch(folder, &connector, CAROL);
     drop(connector);
-    let script = "sqlite3.connect('connector.db').executescript('DELETE FROM bookmarks')";
-    shell(folder, &format!("rm localnet/watched-*; python3 -c \"import sqlite3; {script}\""));
+    let rows = "ATTACH 'new' AS later; \
+        INSERT INTO feed SELECT 1, network, next_position, last_watched, 0 FROM later.feed; \
+        INSERT INTO watched SELECT number, wallet FROM later.watched; \
+        INSERT INTO movements SELECT * FROM later.movements";
+    folder.write("old.sql", include_str!("../../../connector/src/schema/1.sql").to_owned() + rows);
+    let script = "sqlite3.connect('connector.db').executescript(open('old.sql').read())";
+    shell(folder, &format!("python3 -c \"import sqlite3; {script}\""));
+}
+
+/// That payment of 1.00 is undone, and `payee` gets 2.00 and 3.00.
+fn after_a_loss_without_bookmarks(
+    folder: &Folder,
+    undone_payee: &str,
+    payee: &str,
+) -> (Localnet, Connector) {
+    let (localnet, go_back) = network_that_can_go_back(folder);
+    make_an_old_database(folder, undone_payee);
     let localnet = go_back(localnet);
-    pay(folder, CAROL, "2");
-    pay(folder, CAROL, "3");
+    pay(folder, payee, "2");
+    pay(folder, payee, "3");
     (localnet, Connector::start(folder, ""))
 }
 
 #[test]
 fn a_database_without_bookmarks_stops_at_a_movement_that_was_undone() {
     let folder = Folder::new();
-    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, CAROL);
-    assert_eq!(rewind(&folder, &connector), 0);
-    wait_for(&connector, &["2.00", "3.00"]);
+    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, BOB, BOB);
+    assert_eq!(rewind(&folder, &connector), 1);
+    wait_for(&connector, &["25.00", "2.00", "3.00"]);
 }
 
 #[test]
 fn a_database_without_bookmarks_reads_again_what_it_cannot_vouch_for() {
     let folder = Folder::new();
-    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, BOB);
-    wait_for(&connector, &["2.00", "3.00"]);
+    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, CAROL, BOB);
+    wait_for(&connector, &["25.00", "2.00", "3.00"]);
+}
+
+#[test]
+fn also_for_a_wallet_that_has_no_movement_yet() {
+    let folder = Folder::new();
+    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, CAROL, CAROL);
+    eventually("it has caught up", || connector.call("status", None).1["next_position"] == 3);
+    let credits = amounts_of(&connector.movements(""));
+    tidewater_testkit::expect_failure("reading-2", "a credit is missing", || {
+        assert_eq!(credits, ["25.00", "2.00", "3.00"], "a credit is missing");
+    });
+}
+
+#[test]
+fn an_upgrade_files_nothing_from_before_a_wallet_was_watched() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    make_an_old_database(&folder, CAROL);
+    pay(&folder, CAROL, "2");
+    wait_for(&Connector::start(&folder, ""), &["25.00", "2.00"]);
 }
 
 /// Carol is watched after the backup, and is paid 1.00 before the restore and 2.00 after it.

@@ -3,9 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use tidewater_client::ReadError;
-use tidewater_protocol::{Height, NetworkId, Pass, Position, Scope, Timestamp};
+use tidewater_protocol::{Height, NetworkId, Pass, Position, Scope, Timestamp, ValidatorIndex};
 
-use crate::harness::{ALICE, BOB, Folder, Localnet, curl};
+use crate::harness::{ALICE, BOB, Folder, Localnet, curl, eventually};
 
 const MEMBER: &str = "localnet/validator-2/governance.key";
 
@@ -146,4 +146,26 @@ fn a_validator_can_use_what_the_command_shows_it_nowhere_else() {
             assert_eq!(status_of(&localnet, "log", Some(&it[..pass.trim().len()])), 403);
         }
     }
+}
+
+#[test]
+fn a_validator_that_a_program_keeps_takes_its_pass_after_a_change_of_keys() {
+    let (folder, runtime) = (Folder::new(), tokio::runtime::Runtime::new().unwrap());
+    let _localnet = folder.localnet_with("--private");
+    let (client, member) = (runtime.block_on(async { folder.client() }), "localnet/validator-2");
+    client.show_pass(folder.run(&format!("pass --member {MEMBER}")).output.parse().unwrap());
+    let validator = client.validator(ValidatorIndex(2)).unwrap();
+    let keys = format!("--keys {member}/validator.key --new-keys {member}/validator.key.2");
+    for step in [
+        format!("change-keys --member validator-2 {keys} --out change"),
+        format!("sign change --key {MEMBER} --out change.sig"),
+        "submit change change.sig".into(),
+        "wait change".into(),
+    ] {
+        folder.run(&format!("--json governance {step}")).json(0);
+    }
+    eventually("it shows its blocks", || {
+        runtime.block_on(validator.status()).is_ok_and(|it| it.epoch.0 == 1)
+            && runtime.block_on(validator.blocks(Height(1))).is_ok()
+    });
 }

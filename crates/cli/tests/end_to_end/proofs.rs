@@ -166,7 +166,7 @@ fn nothing_is_verified_against_a_file_of_handovers_that_is_absent() {
     let send = format!("--json send --from {ALICE} --to {BOB} --amount 1 --handovers known");
     folder.write("receipt", folder.run(&send).json(0).to_string());
     folder.run(&format!("--json balance {BOB} --proof proof")).json(0);
-    for command in ["verify proof", "receipt verify receipt"] {
+    for command in ["verify proof", "receipt verify receipt", "audit"] {
         folder.run(&format!("--json {command} --handovers known")).json(0);
         folder.run(&format!("{command} --handovers mistyped")).assert_fails_with("names no file");
     }

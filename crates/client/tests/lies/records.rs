@@ -1,11 +1,13 @@
 //! Lies about records whose receipts are true.
 
-use tidewater_client::StatementQuery;
-use tidewater_protocol::{Action, Currency, Order, Outcome, Rejection};
-use tidewater_testkit::TestNetwork;
+use tidewater_client::{ReadError, StatementQuery};
+use tidewater_protocol::{
+    Action, Currency, Order, Outcome, Pass, Position, Rejection, Scope, Timestamp,
+};
+use tidewater_testkit::{TestNetwork, wallet_key};
 
 use crate::receipts::telling;
-use crate::script::{client_of, is_believed, payment, record};
+use crate::script::{Script, client_of, is_believed, payment, record};
 
 #[tokio::test]
 async fn a_transfer_whose_signature_was_altered_is_not_passed_on() {
@@ -49,5 +51,22 @@ async fn e33_a_rejection_that_the_ledger_has_not_kept_is_no_debit() {
             .statement(StatementQuery { proofs: true, debits: true, ..newest })
             .await;
         assert_eq!(is_believed(page), is_kept, "{version} {payers} {reason}");
+    }
+}
+
+/// Whoever is left at an address of genesis may be a former member.
+#[tokio::test]
+async fn no_whole_pass_is_shown_before_a_quorum_has_confirmed_an_old_epoch() {
+    let keys = TestNetwork::new(4).founded_with_version(5);
+    let pass =
+        Pass::sign(keys.committee.network(), Scope::Ledger, Timestamp::NEVER, &wallet_key(0));
+    for has_quorum in [false, true] {
+        let older = Script::default().taking_only(pass);
+        let client =
+            client_of(&keys, [if has_quorum { older.at_height(&keys, 1) } else { older }]).await;
+        client.show_pass(pass);
+        let page = client.log(Position(0), 1).await;
+        assert_eq!(page.is_ok(), has_quorum);
+        assert!(!matches!(page, Err(ReadError::Forbidden(_))));
     }
 }

@@ -5,12 +5,13 @@ use std::future::ready;
 use std::time::Duration;
 
 use axum::extract::Request;
+use axum::middleware::{Next, from_fn};
 use futures_util::{StreamExt, stream};
 use prost::Message;
 use tidewater_client::{Client, ClientConfig, Endpoint, LogRecord, Network, NodeStatus, ReadError};
 use tidewater_protocol::{
     Basis, BlockDigest, BlockResults, Epoch, EpochShare, Height, Inclusion, LogEntry, MerkleTree,
-    Outcome, Position, Receipt, Round, Statement, Timestamp, Transfer, ValidatorIndex,
+    Outcome, Pass, Position, Receipt, Round, Statement, Timestamp, Transfer, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::{START, TestNetwork};
@@ -68,6 +69,18 @@ impl Script {
     /// Answers `method` with this message, whatever is asked.
     pub fn always(self, method: &str, reply: impl Message + Clone + 'static) -> Self {
         self.on(method, move |()| vec![reply.clone()])
+    }
+
+    /// Shows an empty log to this very pass, and denies any other.
+    pub fn taking_only(self, pass: Pass) -> Self {
+        let guard = move |request: Request, next: Next| async move {
+            match request.headers().get(Pass::HEADER).is_some_and(|it| *it == pass.to_string()) {
+                true => next.run(request).await,
+                false => tonic::Status::permission_denied("it is damaged").into_http(),
+            }
+        };
+        let log = Self::default().always("GetLog", proto::LogPage::default());
+        Self(self.0.merge(log.0.route_layer(from_fn(guard))))
     }
 
     /// Starts to answer, and gives its URL.

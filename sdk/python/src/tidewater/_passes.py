@@ -47,6 +47,8 @@ def bind(whole: bytes, network: bytes, audience: bytes) -> bytes:
 class Passes:
     def __init__(self, epochs: Epochs) -> None:
         self._epochs = epochs
+        self.has_heard_quorum = False
+        """Whether a quorum has ever said that our newest epoch goes on."""
         self._signers: dict[str, Signer] = {}
         self._tried_s: dict[str, float] = {}
         self._renewing = threading.Lock()
@@ -73,12 +75,16 @@ class Passes:
     def has_one_for(self, wallet: str) -> bool:
         return any(map(self._newest, (_LEDGER, wallet)))
 
+    def is_form_known(self) -> bool:
+        """Until then, passes are bound, and an older validator's denial says nothing."""
+        return self.has_heard_quorum or self._epochs.newest.has_bound_passes
+
     def shown_to(self, member: str, path: str) -> str | None:
         """What this member gets with this call. One that has left gets nothing."""
         text, committee = self.covering(path), self._epochs.newest
         if not text or member not in committee.urls:
             return None
-        if not committee.has_bound_passes:
+        if self.has_heard_quorum and not committee.has_bound_passes:
             return text
         return bind(bytes.fromhex(text), committee.network, committee.voting_key(member)).hex()
 

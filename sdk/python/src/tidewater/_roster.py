@@ -126,7 +126,7 @@ class Roster:
 
     def check_denials(self, denials: list[Denied]) -> None:
         """Raises `Forbidden` if they are so many that one is an honest validator's."""
-        if 3 * len(denials) >= len(self.line()):
+        if 3 * len(denials) >= len(self.line()) and self.passes.is_form_known():
             raise Forbidden(str(denials[-1]))
 
     def in_newest_epoch(self, read: Callable[[Committee], T]) -> T:
@@ -197,6 +197,7 @@ class Roster:
         committee = None
         while committee is not self.epochs.newest:
             has_quorum = self._ask_everybody(committee := self.epochs.newest)
+        self.passes.has_heard_quorum |= has_quorum
         self._refresh_after_s = _REFRESH_INTERVAL_S if has_quorum else _REFRESH_RETRY_S
         self._refreshed_at = time.time()
 

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -78,6 +79,9 @@ final class Connection {
 
   /** Gives the pass for a path, or null. */
   volatile UnaryOperator<String> passFor = path -> null;
+
+  /** Whether its refusal of a pass counts. */
+  volatile BooleanSupplier canDeny = () -> true;
 
   private final CloseableHttpClient http;
   private volatile boolean hasMoved;
@@ -259,7 +263,8 @@ final class Connection {
       Duration retryAfter = ms.isNumber() ? Duration.ofMillis(Json.number(ms)) : null;
       String why = shortened(answer.path("message").asText());
       var failure = new UnavailableException(endpoint + ": " + why, retryAfter);
-      failure.isDenial = answer.path("reason").asText().equals("forbidden");
+      failure.isDenial =
+          answer.path("reason").asText().equals("forbidden") && canDeny.getAsBoolean();
       throw failure;
     }
     return answer;

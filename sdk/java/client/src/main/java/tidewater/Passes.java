@@ -50,6 +50,9 @@ final class Passes {
   /** The wallets that the caller has called its own. They are an outbox's payers. */
   final Set<Address> own = ConcurrentHashMap.newKeySet();
 
+  /** Whether a quorum has ever said that our newest epoch goes on. */
+  volatile boolean hasHeardQuorum;
+
   Passes(Epochs epochs, InstantSource clock) {
     this.clock = clock;
     this.epochs = epochs;
@@ -82,6 +85,11 @@ final class Passes {
     return byScope.containsKey(LEDGER) || byScope.containsKey(wallet.toString());
   }
 
+  /** Until then, passes are bound, and an older validator's denial says nothing. */
+  boolean isFormKnown() {
+    return hasHeardQuorum || epochs.newest().hasBoundPasses;
+  }
+
   /** What this member gets with this call, or null. One that has left gets nothing. */
   String shownTo(Address member, String path) {
     String text = covering(path);
@@ -89,7 +97,7 @@ final class Passes {
     if (text == null || committee.urlOf(member) == null) {
       return null;
     }
-    return committee.hasBoundPasses
+    return committee.hasBoundPasses || !hasHeardQuorum
         ? BoundPass.of(Bytes.fromHex(text), committee.network(), committee.votingKeyOf(member)).toString()
         : text;
   }

@@ -67,6 +67,9 @@ final class Refresher {
       asked = roster.epochs.newest();
       nextAfter = askEverybody(asked) ? INTERVAL : RETRY_INTERVAL;
     } while (asked != roster.epochs.newest());
+    if (nextAfter.equals(INTERVAL)) {
+      roster.passes.hasHeardQuorum = true;
+    }
     refreshedAt = Instant.now();
   }
 

@@ -221,6 +221,7 @@ final class Roster {
             () -> {
               var connection = new Connection(endpoint, former);
               connection.passFor = path -> passes.shownTo(member, path);
+              connection.canDeny = passes::isFormKnown;
               return connection;
             });
   }

@@ -70,6 +70,19 @@ class PassesTest {
   }
 
   @Test
+  void noWholePassIsShownBeforeAQuorumHasConfirmedAnOldEpoch() throws Exception {
+    var vectors = Json.MAPPER.readTree(Localnet.ROOT.resolve("docs/vectors.json").toFile());
+    var epochs = new Epochs(new Genesis(vectors.get("genesis")));
+    var passes = new Passes(epochs, Instant::now);
+    String whole = "00".repeat(105);
+    passes.add(whole);
+    for (boolean hasQuorum : new boolean[] {false, true}) {
+      passes.hasHeardQuorum = hasQuorum;
+      assertEquals(hasQuorum, whole.equals(passes.shownTo(epochs.newest().members().get(0), "log")));
+    }
+  }
+
+  @Test
   void aKeyInAnHsmPaysAndReads(@TempDir Path folder) throws Exception {
     try (var localnet = new Localnet(folder, "--private", "--validators=1")) {
       Client client = localnet.client();
