@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_history::{Shelf, Table};
 use tidewater_ordering::{Anchor, Entry, Mark, Reach};
-use tidewater_protocol::{Digest, Epoch, Epochs, Height, Rank, Round};
+use tidewater_protocol::{Digest, Epoch, Epochs, Height, Rank};
 use tidewater_replica::Replica;
 use tidewater_signer::{Reply, Request};
 use tidewater_storage::{Folder, Store};
@@ -115,7 +115,7 @@ fn reset_mark(
     }
     if let Occasion::Loss { .. } = occasion {
         // A folder that is restored or emptied after this must not answer the roll call (S11).
-        let reach = Reach { round: Round(0), certified: highest_rank(&store)? };
+        let reach = Reach { round: Mark::ACCEPTED, certified: highest_rank(&store)? };
         let entry = Entry { epoch, anchor, known_anchor: anchor, reach, ..Entry::default() };
         mark_after(Request::Enter(entry.into()))?;
     }

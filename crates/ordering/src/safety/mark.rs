@@ -98,12 +98,16 @@ pub struct Mark {
     pub epoch: Epoch,
     /// The handovers that led there.
     pub anchor: Anchor,
-    /// How far they have come in it. Round 0 says that they have not signed there, whatever the rank.
+    /// How far they have come in it.
     pub reach: Reach,
     rules: Rules,
 }
 
 impl Mark {
+    /// No pledge has this round. A reach with it gives only the rank of the highest certificate that the
+    /// validator held when it accepted a loss (S11).
+    pub const ACCEPTED: Round = Round(u64::MAX);
+
     /// That of keys which have signed nothing since this handover.
     pub fn entering(anchor: Anchor) -> Self {
         Self { epoch: anchor.epoch, anchor, ..Self::default() }
@@ -111,8 +115,12 @@ impl Mark {
 
     /// Whether it says that its keys have signed nothing since this handover.
     pub fn is_blank_since(&self, anchor: Anchor) -> bool {
-        let reach = Reach { round: self.reach.round, ..Reach::default() };
+        let reach = if self.is_of_acceptance() { Reach::default() } else { self.reach };
         Self { reach, ..*self } == Self::entering(anchor)
+    }
+
+    fn is_of_acceptance(&self) -> bool {
+        self.reach.round == Self::ACCEPTED && self.rules == Rules::default()
     }
 
     /// What is left of it if it may be old. Even then, the epochs before its own have ended.
@@ -131,9 +139,7 @@ impl Mark {
     fn recorded_in(&self, epoch: Epoch) -> Past {
         match self.epoch.cmp(&epoch) {
             Ordering::Less => Past::default(),
-            Ordering::Equal if self.reach.round == Round(0) && self.reach != Reach::default() => {
-                Past::Accepted(self.reach.certified)
-            }
+            Ordering::Equal if self.is_of_acceptance() => Past::Accepted(self.reach.certified),
             Ordering::Equal => Past::Within(self.reach),
             Ordering::Greater => Past::Ended,
         }
