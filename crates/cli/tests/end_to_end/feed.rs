@@ -481,10 +481,13 @@ fn among_several_payees_only_the_one_that_the_memo_names_has_the_customer() {
             folder.run("--json submit order").json(0);
             shell(&folder, "rm order");
             eventually("it is filed", || !connector.movements(&after).is_empty());
-            let theirs = connector.movements(&after).into_iter();
-            let theirs = theirs.filter(|it| it["side"] == "credit" && it["customer"] == "007");
-            let wallets = theirs.map(|it| it["wallet"].as_str().unwrap().to_owned());
-            assert_eq!(BTreeSet::from_iter(wallets), BTreeSet::from_iter(named), "{legs}");
+            let movements = connector.movements(&after);
+            assert_eq!(movements.len(), 1 + amounts.len() * if payer == middle { 2 } else { 1 });
+            for it in movements {
+                let paid = &it[if it["side"] == "credit" { "wallet" } else { "counterparty" }];
+                let customer = (paid.as_str() == named.as_deref()).then_some("007");
+                assert_eq!(it["customer"].as_str(), customer, "{it}");
+            }
         }
     }
 }
