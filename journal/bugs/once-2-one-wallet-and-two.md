@@ -15,5 +15,6 @@ A whole claim's life of 90 s would have needed no more readings, and twice the w
 
 **What is left.** A copy never reads a wallet that it lacks. If B has paid a key, and the caller repeats it with `from` A at a copy that has only A, that pays once the claim has ended.
 A wallet that got its account after the group began has no marker until its first debit has been surveyed, so it is open in the same way for up to a minute.
-Both take a database for each copy, and a repeat with another `from`. Markers could list the group's wallets, for every copy to read with its member's pass. That has not been tried.
+So is a group that begins just as the members lower `max_deadline_ahead_ms`.
+All take a database for each copy, and a repeat with another `from`. Markers could list the group's wallets, for every copy to read with its member's pass. That has not been tried.
 `a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it` is marked.
