@@ -54,6 +54,9 @@ impl World<'_> {
                 check(copy_of(host), (id, reach), "is whole", world);
                 stop(host, world);
             }
+            // One that has left is soon shut out, and so is never up to date again.
+            let roster = self.around.watch.newest_roster();
+            due.retain(|(id, _)| self.around.now() <= limit || roster.has_member(id.validator));
             if let Some((id, _)) = due.first().filter(|_| self.around.now() > limit) {
                 let detail = "does not get whole after its archive has lost objects";
                 self.around.watch.accuse(id.validator, Promise::Recovery, detail);
