@@ -9,3 +9,5 @@
 **Tests.** `a6_whichever_object_is_lost_a_coded_member_gets_whole_with_an_archive_that_rebuilds`, `a6_a_stop_replaces_a_base_that_no_review_has_found_broken`, `w18_no_copy_goes_while_the_archive_could_not_rebuild`, and on real processes `a6_clean_stops_leave_archives_that_rebuild_whatever_those_had_lost`.
 
 **Cost.** Each review reads up to 256 MiB more from the archive, and each stop up to 64 MiB. A loss can cost the upload of one checkpoint.
+
+**A false alarm.** The script that found this went on failing now and then. It wanted each lost object back, even one that had left the data folder and that the newer checkpoint does not name. It now asks that the newest checkpoint lack nothing, and still fails on b1e7e849.

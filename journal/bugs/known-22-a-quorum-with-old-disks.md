@@ -4,4 +4,4 @@
 
 **Cause.** Two peers are too few to vouch for a checkpoint, so the five fetched every batch from those peers' buckets. That rule stands.
 
-**No test.** The same fault took 3.7 s at 52f5ae93, and has not been run since. Older disks or slower buckets may well bring the wait back.
+**No test.** The same fault took 3.7 s at 52f5ae93. Two later runs, with archives in folders and about 29,000 transfers of 2 kB missed, took 1.7 and 2.6 s. Older disks or slower buckets may well bring the wait back.

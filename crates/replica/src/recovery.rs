@@ -106,7 +106,9 @@ impl Replica {
             let way = way_to_remake(&store, &history, &checkpoints, id);
             let Some((cut, start)) = way.filter(|_| !reads_back(&history, id)) else { continue };
             let load = |it: Arc<_>| checkpoint::load(&history, store.options(), &it, ordering);
-            if let Ok(state) = checkpoints.at(start).map(load).transpose() {
+            if let Ok(state) = checkpoints.at(start).map(load).transpose()
+                && (state.is_some() || opening.check()())
+            {
                 let (shared, mut executor, mut cutter, _) = begin((checkpoints, state))?;
                 replay::run(&shared, &mut executor, &mut cutter, cut.last_height)?;
             }
@@ -134,6 +136,7 @@ impl Replica {
 
         let restored = restored_at(&shared, &cutter, anchor)?;
         shared.follow_duty();
+        _ = shared.opening_check.set(opening.check());
         Ok(Self {
             restored: Restored {
                 voting_records,
@@ -180,6 +183,7 @@ fn share(
         store: store.clone(),
         history: history.clone(),
         first_lifetime: founders.parameters().max_batch_lifetime(),
+        opening_check: Default::default(),
         epochs: epochs.clone().into(),
         durable_height: Default::default(),
         upcoming: Upcoming::new(store.options().cache_bytes / PARTS_OF_CACHE),

@@ -1,7 +1,7 @@
 //! What the workers share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -15,6 +15,7 @@ use crate::checkpoint::Checkpoints;
 use crate::coding::Coding;
 use crate::doubts::Doubts;
 use crate::fresh::FreshBlocks;
+use crate::opening::OpeningCheck;
 use crate::uncut::Uncut;
 use crate::upcoming::Upcoming;
 
@@ -27,6 +28,8 @@ pub(crate) struct Shared {
     pub history: Arc<History>,
     /// The longest life of a batch under genesis.
     pub first_lifetime: Duration,
+    /// Says whether a start could read the opening balances. Without one, it could.
+    pub opening_check: OnceLock<OpeningCheck>,
 
     // The log writer's.
     /// The handovers that are synced.

@@ -67,24 +67,32 @@ impl Tally {
         if std::mem::replace(&mut self.told_turn, met.turn) != met.turn {
             news.push(Input::Reviewed(met.turn));
         }
-        let is_freed = |height: &mut Height| {
-            blocks == 0 && *height > self.shared.executed_height() && !self.shared.store.is_full()
-            // The next start would be as impatient.
+        // After a start that was impatient, the next would be so too.
+        let is_freed = self.unreplayed > Some(self.shared.executed_height())
             && !self.shared.has_passed_over_archive.load(Relaxed)
-        };
+            && self.has_all_blocks()
+            && !self.shared.store.is_full();
         let has_fetched = *self.shared.restart_below.lock() > self.shared.executed_height();
-        if self.unreplayed.take_if(is_freed).is_some() || has_fetched {
+        if self.unreplayed.take_if(|_| is_freed).is_some() || has_fetched {
             news.push(Input::Restartable);
         }
         news
     }
 
+    /// A replay needs no more. It makes the state again that the archive or a join may lack.
+    fn has_all_blocks(&self) -> bool {
+        !self.is_log_lacking() && self.shared.doubts.first_unsound_cut() == u64::MAX
+    }
+
+    fn is_log_lacking(&self) -> bool {
+        *self.shared.mended_damage.lock() != Some(self.shared.store.damage_count())
+    }
+
     /// About how many blocks must be fetched or checked before history is whole.
     pub fn lacking_blocks(&self) -> u64 {
-        let Shared { store, history, doubts, mended_damage, own_past, .. } = &*self.shared;
-        let is_log_lacking = *mended_damage.lock() != Some(store.damage_count());
+        let Shared { history, doubts, own_past, .. } = &*self.shared;
         let is_archive_lacking = self.is_archive_lacking();
-        let is_unsure = is_log_lacking
+        let is_unsure = self.is_log_lacking()
             || is_archive_lacking
             || own_past.lock().is_some()
             || is_overdue(&self.shared);

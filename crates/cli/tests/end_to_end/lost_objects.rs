@@ -47,3 +47,19 @@ fn a6_clean_stops_leave_archives_that_rebuild_whatever_those_had_lost() {
         .run(&format!("{audit} --handovers mistyped.json"))
         .assert_fails_with("mistyped.json");
 }
+
+#[test]
+fn w19_members_without_any_checkpoint_replay_coded_history_from_their_pieces() {
+    let mut bank = Bank::start(4, 50_000);
+    bank.pay(40);
+    amend(&bank.folder, "vote", "--set code_after_ms=10000", &bank.names());
+    bank.wait_until("no member has a copy of the first chunk", |bank| {
+        bank.pay(2);
+        bank.oldest_copy() > Some(0)
+    });
+    bank.stop_all_and_wipe();
+    bank.names().iter().for_each(|name| lose(&bank, name, "state"));
+    bank.start_the_rest();
+    bank.pay(1);
+    bank.assert_all_serve();
+}

@@ -1,11 +1,11 @@
 //! The opening balances file. A validator that has a checkpoint does not read it, since it may be huge.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use parking_lot::Mutex;
 use tidewater_protocol::{Committee, Genesis, OpeningBalances};
-use tidewater_replica::{Error, Ledger, Opening};
+use tidewater_replica::{Error, Ledger, Opening, OpeningCheck};
 
 use super::NodeConfig;
 use super::files::{FileError, InFile};
@@ -37,8 +37,12 @@ impl OpeningFile {
     }
 
     fn read(&self) -> io::Result<OpeningBalances> {
-        OpeningBalances::load(fs::read(&self.path)?.into(), &self.genesis).map_err(io::Error::other)
+        read(&self.path, &self.genesis)
     }
+}
+
+fn read(path: &Path, genesis: &Genesis) -> io::Result<OpeningBalances> {
+    OpeningBalances::load(fs::read(path)?.into(), genesis).map_err(io::Error::other)
 }
 
 impl Opening for OpeningFile {
@@ -53,6 +57,16 @@ impl Opening for OpeningFile {
         Ok(match &self.wrap {
             Some(wrap) => wrap(ledger),
             None => ledger,
+        })
+    }
+
+    fn check(&self) -> OpeningCheck {
+        let (path, genesis) = (self.path.clone(), self.genesis.clone());
+        Box::new(move || {
+            let complain = |error: &io::Error| {
+                tracing::error!(file = %path.display(), %error, "put the opening balances back: a lost file can only be made from them");
+            };
+            read(&path, &genesis).inspect_err(complain).is_ok()
         })
     }
 }

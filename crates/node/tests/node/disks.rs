@@ -232,3 +232,23 @@ fn a_start_without_checkpoints_asks_its_peers_while_its_archive_hangs() {
     wait_until("the archive's return ends the wait", is_linked);
     assert!(was_linked, "it had no link while its archive hung");
 }
+
+#[test]
+fn w17_no_restart_gives_up_the_state_while_the_opening_balances_are_spoiled() {
+    let mut testnet = Testnet::write_with_small_cuts(1);
+    testnet.start_the_rest();
+    let config = testnet.configs[0].clone();
+    wait_until("it has made a cut", || {
+        testnet.pay(0, &testnet.transfer()).is_ok() && files(&config.data, "checkpoint-").len() > 1
+    });
+    testnet.stop(0);
+    fs::write(&config.opening_balances, []).unwrap();
+    fs::remove_dir_all(&config.archive.location).unwrap();
+    fs::write(&files(&config.data, "chunk-0")[0], []).unwrap();
+    testnet.start(0, Hooks::default());
+    let patience = async { tokio::time::sleep(std::time::Duration::from_secs(28)).await };
+    let ending = testnet.nodes[0].take().unwrap().run_until(patience);
+    testnet.start(0, Hooks::default());
+    assert!(!matches!(ending, Err(NodeError::Restart)));
+    wait_until("it pays", || testnet.pay(0, &testnet.transfer()).is_ok());
+}

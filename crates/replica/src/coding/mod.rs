@@ -66,13 +66,17 @@ impl Shared {
 
     /// Takes the duty from the last executed block.
     pub fn follow_duty(&self) {
-        let (epoch, size) = {
-            let epochs = self.epochs.read();
-            (epochs.newest().epoch(), epochs.newest().size())
-        };
+        let newest = self.epochs.read().newest().clone();
+        let (epoch, size) = (newest.epoch(), newest.size());
         let (mut state, ledger) = (self.coding.0.lock(), self.ledger.read());
         let governance = ledger.governance();
-        let Some(coding) = governance.coding() else { return };
+        let Some(coding) = governance.coding() else {
+            // Execution is behind the vote, and pieces may be all that is left of the blocks before it.
+            if newest.configuration().codes_history() {
+                self.history.gatherer().set_deal(&vec![PieceSet::default(); size]);
+            }
+            return;
+        };
         let duty = governance.duty(&state.link_keys, ledger.head().timestamp);
         let deal = (governance.epoch() == epoch).then(|| coding.deal().to_vec());
         let amendment = governance.pending_amendment().map(|it| it.hash);
@@ -118,7 +122,11 @@ impl Shared {
 
     /// Looks for the checkpoint from which a rebuild would start, and gives its cut and its files.
     pub fn find_base(&self) -> Result<Option<(CutNumber, Vec<FileId>)>, Error> {
-        let Some(archive) = self.archive().filter(|_| self.duty().coded > 0) else {
+        // The ledger of an earlier epoch does not know what is coded, nor which pieces are ours.
+        let newest = self.epochs.read().newest().clone();
+        let is_unaware =
+            newest.configuration().codes_history() && self.executed_height() < newest.root().height;
+        let Some(archive) = self.archive().filter(|_| self.duty().coded > 0 || is_unaware) else {
             return Ok(None);
         };
         self.history.serve_pieces(archive.piece_numbers()?);

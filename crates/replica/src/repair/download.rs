@@ -34,6 +34,8 @@ pub(super) struct Download {
     archive_rests_until: Duration,
     /// Whether nothing has come for a while, at some time.
     has_stalled: bool,
+    /// Where the copy is that has failed, unless the archive does not even list one.
+    pub replaces: Option<Place>,
 }
 
 struct Slot {
@@ -58,9 +60,9 @@ impl Slot {
 }
 
 impl Download {
-    pub fn new(file: FileId, now: Duration, is_unarchived: bool) -> Self {
+    pub fn new(file: FileId, now: Duration, replaces: Option<Place>) -> Self {
         let (draft, window, end, has_stalled) = Default::default();
-        let archive_rests_until = if is_unarchived { now + RETRY } else { now };
+        let archive_rests_until = if replaces.is_none() { now + RETRY } else { now };
         Self {
             file,
             draft,
@@ -70,6 +72,7 @@ impl Download {
             split_at: now,
             archive_rests_until,
             has_stalled,
+            replaces,
         }
     }
 

@@ -99,7 +99,10 @@ impl Repairer {
             let size_bytes = self.shared.history.peers().take_delivered_bytes();
             self.delivered = ((size_bytes / Part::MAX_BYTES) as usize, now);
         }
-        let is_busy = (!shuns_archive && self.reviewer.step(&self.shared, now)?)
+        // A join must not wait for the archive. But if it stands still, a replay may be the way on.
+        let is_joining =
+            self.shared.checkpoints.target().is_some() && !self.target.stands_still(now);
+        let is_busy = (!shuns_archive && !is_joining && self.reviewer.step(&self.shared, now)?)
             | self.examine_one(now, shuns_archive)
             | self.advance_downloads(now)?;
         unless_fatal(self.shared.doubts.save(&self.shared.store))?;
@@ -193,7 +196,8 @@ impl Repairer {
                 doubts.confirm(id);
                 if self.room.admits(&self.shared, id) {
                     tracing::debug!(file = id.name(), "fetching a file of history");
-                    self.downloads.push(Download::new(id, now, is_absent));
+                    let replaces = (!is_absent).then(|| home_of(history, id));
+                    self.downloads.push(Download::new(id, now, replaces));
                 } else {
                     let chunks = doubts.files().into_iter().filter(|it| it.kind == FileKind::Chunk);
                     self.retry_at.extend(chunks.map(|id| (id, now + RETRY)));
@@ -244,6 +248,9 @@ impl Repairer {
             }
             match progress {
                 Some(Progress::Done) if reads_back(history, id) => {
+                    // No listing shows that the archive's copy is still the spoiled one (A6).
+                    history
+                        .note_unarchived((download.replaces == Some(Place::Archive)).then_some(id));
                     history.archive().iter().filter(|_| !is_state).for_each(|it| it.doubt(id));
                     self.shared.settle(id, PieceSet::default(), || doubts.dispel(id));
                 }

@@ -33,11 +33,17 @@ pub(super) struct Remaker {
     /// Since when files are being fetched, and none has been completed.
     quiet_since: Option<Duration>,
     judge_replay_at: Duration,
+    judge_opening_at: Duration,
 }
 
 impl Remaker {
     pub fn new(shared: &Shared) -> Self {
-        Self { tried: shared.doubts.lost(), quiet_since: None, judge_replay_at: Duration::ZERO }
+        Self {
+            tried: shared.doubts.lost(),
+            quiet_since: None,
+            judge_replay_at: Duration::ZERO,
+            judge_opening_at: Duration::ZERO,
+        }
     }
 
     pub fn on_progress(&mut self) {
@@ -67,7 +73,13 @@ impl Remaker {
             self.judge_replay_at = now + JUDGING_INTERVAL;
             can_replay_state(shared, quiet.saturating_sub(patience(shared, id.kind)))
         } else {
-            can_remake_chunk(shared, id)
+            let Some(start) =
+                start_to_remake_chunk(shared, id).filter(|_| self.judge_opening_at <= now)
+            else {
+                return Ok(());
+            };
+            self.judge_opening_at = now + JUDGING_INTERVAL;
+            can_begin_at(shared, start)
         };
         if would_bring_it {
             shared.doubts.raise(&shared.history, id, Cause::FailedCheck);
@@ -103,11 +115,15 @@ fn patience(shared: &Shared, kind: FileKind) -> Duration {
     turn + (turn + loading) * shared.place_in_committee() as u32
 }
 
-fn can_remake_chunk(shared: &Shared, id: FileId) -> bool {
+fn start_to_remake_chunk(shared: &Shared, id: FileId) -> Option<Height> {
     // Otherwise the state in memory may be the only one.
     let newest = shared.checkpoints.up_to(shared.executed_height()).first().map(|it| it.height());
-    newest == shared.newest_sound_checkpoint()
-        && way_to_remake(&shared.store, &shared.history, &shared.checkpoints, id).is_some()
+    let way = || way_to_remake(&shared.store, &shared.history, &shared.checkpoints, id);
+    (newest == shared.newest_sound_checkpoint()).then(way)?.map(|(_, start)| start)
+}
+
+fn can_begin_at(shared: &Shared, start: Height) -> bool {
+    start > Height(0) || shared.opening_check.get().is_none_or(|is_readable| is_readable())
 }
 
 fn is_in_newest_checkpoint(shared: &Shared, id: FileId) -> bool {
@@ -131,6 +147,7 @@ fn can_replay_state(shared: &Shared, overdue: Duration) -> bool {
         has_turn_to_replay(shared, start, overdue)
             // The log forgets the records that this finds damaged.
             && store.segments().into_iter().all(|it| store.check_segment(it).is_ok())
+            && can_begin_at(shared, start)
             && has_blocks_after(shared, start)
             // Reading takes long, and another member may have gone meanwhile.
             && has_turn_to_replay(shared, start, overdue)

@@ -101,9 +101,7 @@ impl Reviewer {
         if self.current.is_none() {
             self.current = self.begin_if_due(shared, now);
         }
-        // A join must not wait for the archive, and nothing is whole until it has ended.
-        let is_joining = shared.checkpoints.target().is_some();
-        let may_go_on = self.retry_at <= now && shared.doubts.has_room() && !is_joining;
+        let may_go_on = self.retry_at <= now && shared.doubts.has_room();
         let Some(review) = self.current.as_mut().filter(|_| may_go_on) else { return Ok(false) };
         let advanced = review.advance(shared, &mut self.last_state, now);
         self.failures = if advanced.is_ok() { 0 } else { self.failures.saturating_add(1) };

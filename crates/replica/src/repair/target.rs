@@ -42,10 +42,10 @@ impl Target {
         let progress = (shared.executed_height(), self.fetch(shared)?);
         self.watch_pace(shared, now);
         self.progress.take_if(|(before, _)| *before != progress);
-        let (_, since) = *self.progress.get_or_insert((progress, now));
+        self.progress.get_or_insert((progress, now));
         let has_passed_over_archive = shared.has_passed_over_archive.load(Relaxed);
         let awaited = Some(*shared.left_to_peers.lock()).filter(|it| progress.0 < *it);
-        if now < since + GIVE_WAY_AFTER {
+        if !self.stands_still(now) {
             return Ok(has_passed_over_archive);
         }
         let looks = has_passed_over_archive && self.look_at <= now;
@@ -60,6 +60,10 @@ impl Target {
             }
         }
         Ok(false)
+    }
+
+    pub fn stands_still(&self, now: Duration) -> bool {
+        self.progress.is_some_and(|(_, since)| since + GIVE_WAY_AFTER <= now)
     }
 
     /// A join cannot end while state changes faster than it comes. Its operator must hear of that.

@@ -102,3 +102,16 @@ fn a6_an_archive_with_a_further_seal_of_an_undone_log_is_not_complete() {
     assert!(!rig.stays() && !stops(&rig));
     assert!(rig.reader().history().standing().holds_undone_blocks());
 }
+
+#[test]
+fn a6_a_spoiled_chunk_that_peers_have_supplied_is_lacking_until_it_is_archived_again() {
+    let history = History::new();
+    let (peer, mut rig) = (Rig::aged(&history), Rig::aged(&history));
+    let archiver = rig.archiver.take();
+    harm(&rig, &rig.chunk_name(3), false);
+    assert!(!rig.stays());
+    assert!((0..9).all(|_| rig.supply(&peer)), "it is whole, and its archive could not rebuild it");
+    rig.archiver = archiver;
+    rig.mend(&peer);
+    assert!(rig.archive().gives_back(FileId::chunk(&rig.cuts()[3])).unwrap());
+}
