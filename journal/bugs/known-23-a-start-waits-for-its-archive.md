@@ -15,4 +15,4 @@ Repair leaves the archive alone meanwhile, since one request could hold a join u
 **Tests.** `a_start_without_checkpoints_asks_its_peers_while_its_archive_hangs` lost its mark. `slow_archives.rs` has the way back, and `a_server_that_is_only_slow_uses_up_the_patience_until_that_is_lifted` the sum.
 The timeout for making the folder has no test, since that takes a mount that hangs.
 
-**Cost.** If peers cannot help, and the archive needs more than its patience, the start takes 20 to 30 s longer. If the archive fails again in the second start, an operator must restart the validator, as before.
+**Cost.** If peers cannot help, and the archive needs more than its patience, the start takes 20 to 30 s longer. [starts-1](starts-1-a-rebuild-never-looks-again.md) added further tries.

@@ -145,7 +145,8 @@ impl Archiving {
                     _ = self.failed_rebuild.set(format!("{name} is spoiled"));
                 }
                 // A bare mount point passes for an empty archive.
-                !is_rebuild(&store) || self.archive.is_marked()
+                !is_rebuild(&store)
+                    || (self.failed_rebuild.get().is_none() && self.archive.is_marked())
             }
         };
         let longest = Some(LONGEST_REPLAY_BYTES);

@@ -37,15 +37,17 @@ impl Keeper {
     }
 
     /// Says that the start has done without something that the archive may hold. If peers do not make
-    /// up for that, the validator starts once more, and then waits for the archive.
+    /// up for that, the validator starts again, and then waits for the archive.
     pub fn on_archive_passed_over(&self) {
         let is_first_try = !Doubts::must_replay(&self.shared.store);
         self.shared.has_passed_over_archive.store(is_first_try, Relaxed);
+        self.shared.has_missed_archive.store(!is_first_try, Relaxed);
     }
 
     /// Says that the validator has caught up, and so needs nothing that its start did without.
     pub fn on_caught_up(&self) {
         self.shared.has_passed_over_archive.store(false, Relaxed);
+        self.shared.has_missed_archive.store(false, Relaxed);
     }
 
     /// Says how many other members are connected. No long replay begins unless they are a quorum (W17).

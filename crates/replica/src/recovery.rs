@@ -201,6 +201,7 @@ fn share(
         is_needed_for_quorum: Default::default(),
         is_join_outpaced: Default::default(),
         repair_steps: Default::default(),
+        has_missed_archive: Default::default(),
         restart_below: Default::default(),
         trouble: Default::default(),
     })

@@ -64,6 +64,8 @@ pub(crate) struct Shared {
     pub left_to_peers: Mutex<Height>,
     /// The start has not waited for the archive, and the validator has not caught up since.
     pub has_passed_over_archive: AtomicBool,
+    /// The same, but it has waited, and in vain.
+    pub has_missed_archive: AtomicBool,
     /// The members that are connected make no quorum without this one.
     pub is_needed_for_quorum: AtomicBool,
     /// A join has long come no closer to its end.

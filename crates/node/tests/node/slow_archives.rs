@@ -67,3 +67,19 @@ fn a3_members_whose_archives_are_all_slow_ask_each_other_and_then_rebuild() {
     testnet.start_the_rest();
     assert_all_have(&testnet, &paid);
 }
+
+#[test]
+fn a3_a_rebuild_is_tried_again_if_its_ending_seemed_spoiled() {
+    let mut testnet = network(1);
+    let paid = pay(&testnet, 0, 1);
+    stop_and_wipe_all(&mut testnet);
+    let endings = fs::read_dir(in_archive(&testnet, 0, "endings")).unwrap();
+    let ending = endings.map(|it| it.unwrap().path()).max().unwrap();
+    let sound = fs::read(&ending).unwrap();
+    fs::write(&ending, &sound[..50]).unwrap();
+    testnet.start(0, Hooks::default());
+    fs::write(&ending, sound).unwrap();
+    await_restarts(&mut testnet);
+    testnet.start_the_rest();
+    assert_all_have(&testnet, &paid);
+}

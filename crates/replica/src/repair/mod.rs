@@ -7,6 +7,7 @@
 
 mod check;
 mod download;
+mod lookout;
 mod recent;
 mod remake;
 mod review;

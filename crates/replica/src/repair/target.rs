@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidewater_history::{Archive, Checkpoint, FileId, Remote};
+use tidewater_history::{Checkpoint, FileId};
 use tidewater_protocol::Height;
 use tidewater_storage::Error;
 
 use super::GIVE_WAY_AFTER;
+use super::lookout::Lookout;
 use crate::doubts::Cause;
 use crate::shared::{Shared, unless_fatal};
 
@@ -30,8 +31,7 @@ pub(super) struct Target {
     raised: BTreeSet<FileId>,
     /// The executed height and the count of lacking files, and since when both have stood still.
     progress: Option<((Height, usize), Duration)>,
-    /// When to see again whether an archive that the start has passed over answers.
-    look_at: Duration,
+    lookout: Lookout,
     /// The least that this join has lacked of a checkpoint, in bytes, and when.
     closest: Option<(u64, Duration)>,
 }
@@ -45,14 +45,11 @@ impl Target {
         self.progress.get_or_insert((progress, now));
         let has_passed_over_archive = shared.has_passed_over_archive.load(Relaxed);
         let awaited = Some(*shared.left_to_peers.lock()).filter(|it| progress.0 < *it);
-        if !self.stands_still(now) {
+        let stands_still = self.stands_still(now);
+        let answers = self.lookout.is_worth_a_start(shared, stands_still, now);
+        if !stands_still {
             return Ok(has_passed_over_archive);
         }
-        let looks = has_passed_over_archive && self.look_at <= now;
-        if looks {
-            self.look_at = now + GIVE_WAY_AFTER / 2;
-        }
-        let answers = looks && shared.archive().is_some_and(is_in_reach);
         if let Some(awaited) = awaited.or(answers.then_some(Height(u64::MAX))) {
             shared.doubts.give_up_on_peers();
             if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
@@ -123,9 +120,4 @@ impl Target {
         }
         Ok(lacking.len())
     }
-}
-
-/// A bare mount point answers too, but has neither a seal nor the marker.
-fn is_in_reach(archive: &Archive) -> bool {
-    archive.seals().is_ok_and(|mut seals| seals.next().is_some() || archive.is_marked())
 }
