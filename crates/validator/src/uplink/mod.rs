@@ -56,6 +56,7 @@ struct Line {
 
 #[derive(Default)]
 pub(crate) struct Uplink {
+    members: usize,
     lines: BTreeMap<ValidatorIndex, Line>,
     waiting_answers: usize,
     /// That of the line that was served last. An idle line saves up nothing below it.
@@ -73,6 +74,10 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
+    pub fn new(members: usize) -> Self {
+        Self { members, ..Self::default() }
+    }
+
     pub fn on_message(
         &mut self,
         now: Uptime,
