@@ -16,4 +16,4 @@
 The tests are `renewals::nor_does_a_wait_…`, `a_cut_off_in_one_second_is_not_rounded_up`, `test_a_near_cut_off_is_not_rounded_up` and `OutboxTest.butACutOffIsNotRoundedUp`. See also [tellers-6](tellers-6-a-stored-order-outlives-a-cut-off.md).
 
 So `--valid-for 1s` leaves an order between 0 and 1 s. The independent check pays with that during faults, and in our run one of its 165 references expired nine times in a row, with a true answer each time.
-It had passed only through this bug. It now makes two further tries without a cut-off if all nine fail, and judges that no order outlives its cut-off.
+It had passed only through this bug. It now makes two further tries without a cut-off if all nine fail, allows that for a tenth of the references, and judges that no order outlives its cut-off.

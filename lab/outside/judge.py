@@ -218,6 +218,9 @@ class Judge:
         for event in self.events["paid"]:
             told[event["reference"]].append(event["code"])
             self.seen["payers killed"] += event["code"] < 0
+        late = {it["reference"] for it in self.events["paid"] if not it["life_s"]}
+        if len(late) > len(told) / 10:
+            yield f"{len(late)} of {len(told)} references were not paid with --valid-for"
         for reference, codes in told.items():
             times = paid[reference.encode().ljust(16, b"\0")]
             self.seen["references paid through an outbox"] += times
