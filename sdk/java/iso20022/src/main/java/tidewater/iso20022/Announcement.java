@@ -27,7 +27,7 @@ record Announcement(int salt, Instant until, List<Intent> intents) {
   private static final int REFERENCE_BYTES = 16;
   private static final int INTENT_BYTES = REFERENCE_BYTES + Ids.BYTES;
 
-  /** @param ids hashed with the salt and the terms, so they are equal only between twins */
+  /** @param ids their second halves cover the salt and the terms, so they are equal only between twins */
   record Intent(String reference, Ids ids) {
     Stream<String> keys() {
       return ids.keys(hasUetr());

@@ -35,9 +35,15 @@ record Ids(String transaction, String endToEnd) {
     return new Ids(both.toString().substring(0, DIGITS), both.toString().substring(DIGITS));
   }
 
-  /** Each id that is given, hashed once more. */
+  /** The first half of each, which {@link #map} leaves as it is. */
+  Ids firstHalves() {
+    return map(id -> Bytes.fromHex(NONE));
+  }
+
+  /** Puts another hash in the second half of each id that is given. */
   Ids map(Function<String, Bytes> hash) {
-    UnaryOperator<String> again = id -> id.equals(NONE) ? NONE : hash.apply(id).toString().substring(0, DIGITS);
+    UnaryOperator<String> again =
+        id -> id.equals(NONE) ? NONE : (id.substring(0, DIGITS / 2) + hash.apply(id)).substring(0, DIGITS);
     return new Ids(again.apply(transaction), again.apply(endToEnd));
   }
 

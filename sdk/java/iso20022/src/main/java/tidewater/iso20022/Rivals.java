@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import tidewater.NoReceiptException;
 import tidewater.Receipt;
@@ -39,6 +40,8 @@ final class Rivals {
   /** Older debits are not kept in memory. No clock that can date an order is that far ahead. */
   private static final Duration MEMORY = Duration.ofMinutes(15);
 
+  private static final String UNANNOUNCED = "it cannot be announced: ";
+
   private final Bank bank;
   private final PaymentIndex index;
   private final List<Part> transactions;
@@ -50,7 +53,9 @@ final class Rivals {
   /** The positions at which references were used up. Such a debit says more than any announcement before it. */
   private final Map<String, Long> ended = new ConcurrentHashMap<>();
   /** By reference, the end of the announcement to which it must yield. */
-  private final Map<String, Instant> yielding = new HashMap<>();
+  private final Map<String, Instant> yielding = new ConcurrentHashMap<>();
+  /** For invalid transactions: by reference, and by the keys of ids without terms, when the last announcement ends. */
+  private Map<String, Instant> endsById;
   private Instant until = Instant.MIN;
   private String failure;
 
@@ -81,19 +86,52 @@ final class Rivals {
   synchronized Optional<String> objectionTo(Copy copy, Instant deadline) throws IOException, InterruptedException {
     try {
       if (failure == null && deadline.isAfter(until)) {
-        announce(deadline);
+        until = announce(transactions, deadline);
       }
     } catch (NoReceiptException | TidewaterException | UncheckedIOException | CancellationException error) {
-      failure = "it cannot be announced: " + error.getMessage();
+      failure = UNANNOUNCED + error.getMessage();
     }
     if (deadline.isAfter(until)) {
       return Optional.of(failure);
     }
-    return Optional.ofNullable(yielding.get(copy.reference()))
-        .map(end -> "another run may pay it under other ids or from another wallet; give it again at " + end);
+    return objection(yielding.get(copy.reference()));
   }
 
-  private void announce(Instant deadline) throws NoReceiptException, IOException, InterruptedException {
+  /** The same for one whose reference another has used up. That has ended its announcement, so it needs a new one. */
+  Optional<String> objectionToTaken(Copy copy, Instant deadline) throws IOException, InterruptedException {
+    try {
+      announce(List.of(copy.transaction()), deadline);
+      return objection(yielding.get(copy.reference()));
+    } catch (NoReceiptException error) {
+      return Optional.of(UNANNOUNCED + error.getMessage());
+    }
+  }
+
+  /** An invalid transaction may lack any term, so its ids alone show whether a sound copy may be paid. */
+  synchronized Optional<String> objectionToInvalid(Copy copy) {
+    if (endsById == null) {
+      endsById = new HashMap<>();
+      Instant now = bank.client().now();
+      for (Seen rival : seen.values().stream().filter(it -> !it.announcement.until().isBefore(now)).toList()) {
+        rival.announcement.intents().stream()
+            .filter(it -> !hasEnded(it, rival))
+            .flatMap(it -> Stream.concat(it.ids().firstHalves().keys(it.hasUetr()), Stream.of(it.reference())))
+            .forEach(key -> endsById.merge(key, rival.announcement.until(), BinaryOperator.maxBy(Instant::compareTo)));
+      }
+    }
+    var it = new Intent(copy.reference(), copy.ids().firstHalves());
+    return Stream.concat(it.keysOfTwins(), Stream.of(it.reference()))
+        .flatMap(key -> objection(endsById.get(key)).stream())
+        .findAny();
+  }
+
+  private static Optional<String> objection(Instant end) {
+    return Optional.ofNullable(end).map(it -> "another run may pay a copy of it; give it again at " + it);
+  }
+
+  /** Gives the latest deadline that their orders may have. */
+  private Instant announce(List<Part> transactions, Instant deadline)
+      throws NoReceiptException, IOException, InterruptedException {
     bank.wallets().noteOwn();
     List<Intent> all = transactions.stream().flatMap(this::intentOf).distinct().toList();
     // Two runs that announced what they must yield could hold each other back for ever.
@@ -116,7 +154,7 @@ final class Rivals {
     for (int at = 0; at < intents.size(); at++) {
       giveWay(intents.get(at), open, receipts.get(at / size).position());
     }
-    until = end;
+    return end;
   }
 
   private Stream<Intent> intentOf(Part transaction) {
@@ -143,8 +181,12 @@ final class Rivals {
     return first;
   }
 
+  private boolean hasEnded(Intent it, Seen rival) {
+    return ended.getOrDefault(it.reference(), 0L) > rival.position;
+  }
+
   private Stream<String> keysOf(Intent it, Seen rival) {
-    if (ended.getOrDefault(it.reference(), 0L) > rival.position) {
+    if (hasEnded(it, rival)) {
       return Stream.empty();
     }
     var keys = rival.announcement.salt() == salt ? it.keys() : Stream.of(Ids.unknown(it.hasUetr()));

@@ -51,7 +51,8 @@ final class Twins {
 
   /** Why the transaction must wait, if it has a twin. */
   Optional<String> objectionTo(Copy copy) throws IOException, InterruptedException {
-    return objectionTo(copy, candidates(copy, Optional.empty()));
+    Optional<String> twin = objectionTo(copy, candidates(copy, Optional.empty()));
+    return copy.instruction().isPresent() ? twin : twin.or(() -> rivals.objectionToInvalid(copy));
   }
 
   /**
@@ -62,15 +63,16 @@ final class Twins {
   Transfer admit(Copy copy, Transfer unsigned) {
     try {
       Currency currency = bank.client().currency(unsigned.order().action().legs().get(0).amount().currency());
-      if (copy.instruction().isPresent()) {
+      String reference = unsigned.order().reference().toString();
+      // It is then the veto of a transaction whose reference another has taken.
+      boolean isTaken = !reference.equals(copy.reference());
+      if (isTaken) {
+        rivals.objectionToTaken(copy, unsigned.order().deadline()).ifPresent(Twins::cancel);
+      } else if (copy.instruction().isPresent()) {
         rivals.objectionTo(copy, unsigned.order().deadline()).ifPresent(Twins::cancel);
       }
       var candidates = new ArrayList<>(candidates(copy, Entry.of(unsigned, currency, true)));
-      String reference = unsigned.order().reference().toString();
-      if (!reference.equals(copy.reference())) {
-        // It is the veto of a transaction whose reference another has taken.
-        candidates.removeIf(it -> List.of(reference, copy.reference()).contains(it.reference()));
-      }
+      candidates.removeIf(it -> isTaken && List.of(reference, copy.reference()).contains(it.reference()));
       objectionTo(copy, candidates).ifPresent(Twins::cancel);
       return unsigned;
     } catch (IOException error) {

@@ -231,6 +231,26 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
+  void norDoesItCallAnInvalidCopyOfThatRejected() throws Exception {
+    var copies = List.of(transaction(""), transaction(UETR).replace("SLEV", ""), transaction("").replace("INV-42", "X"));
+    var expected = List.of("PDNG NARR", "PDNG NARR", "RJCT NARR");
+    Runnable rival = () -> assertEquals(expected, assertDoesNotThrow(() -> run("17.05\noutbox = rival", copies)));
+    assertEquals(List.of("ACSC"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", List.of(transaction(UETR))));
+  }
+
+  @Test
+  void whatARivalHasPaidIsNotRejectedForAUetrThatWasTakenMeanwhile() throws Exception {
+    String uetr = uetr();
+    Runnable rival =
+        () -> {
+          assertDoesNotThrow(() -> assertAll("ACSC NARR", "17.05\noutbox = rival", List.of(withIds("A", uetr))));
+          assertDoesNotThrow(() -> assertAll("ACSC NARR", "17.05\noutbox = rival", List.of(withIds("B", ""))));
+        };
+    var transactions = List.of(inDollars(), withIds("B", uetr));
+    assertEquals(List.of("ACSC", "PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", transactions));
+  }
+
+  @Test
   void ofRivalsThatStartTogetherOnePays() throws Exception {
     for (int count = 0; count < 200; count++) {
       changeIds(uetr(), "");
