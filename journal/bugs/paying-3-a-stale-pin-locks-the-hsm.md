@@ -8,6 +8,7 @@
 
 **Fix.** It notes the hash of a PIN that a token has refused, and never uses a token's last try. That covers every caller, also across restarts, which no limit in an SDK could.
 It also ends itself after 35 s, since a caller kills only its shell, and a hung one kept the lock for all others. That has no test.
+A test from outside found that one byte which is not UTF-8 made the whole note count as empty (payers-8). It is read as bytes.
 
 **Test.** `a_pin_that_a_token_has_refused_is_not_tried_again`. SoftHSM never reports a last try, so that guard has not run.
 

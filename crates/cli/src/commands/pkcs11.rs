@@ -116,13 +116,13 @@ fn try_pin(session: &Session, token: &TokenInfo, pin: &str) -> anyhow::Result<()
     ensure!(!token.user_pin_final_try(), "one more wrong PIN would lock it; {advice}");
     let path = std::env::home_dir().unwrap_or_default().join(".local/state/tidewater/refused-pins");
     let mut options = File::options();
-    options.append(true).create(true).mode(files::PRIVATE);
+    options.read(true).append(true).create(true).mode(files::PRIVATE);
     let open = || fs::create_dir_all(path.with_file_name("")).and_then(|()| options.open(&path));
 
     let (name, hash) =
         (path.display(), Digest::of("pin", &(token.serial_number(), token.label(), pin)));
     ensure!(
-        !fs::read_to_string(&path).is_ok_and(|it| it.contains(&hash.to_string())),
+        !fs::read(&path).is_ok_and(|it| String::from_utf8_lossy(&it).contains(&hash.to_string())),
         "it has refused this PIN before; if the PIN is right now, delete {name}"
     );
     ensure!(

@@ -82,6 +82,8 @@ fn a_pin_that_a_token_has_refused_is_not_tried_again() {
         folder.write("hsm/pin", pin);
         new_file(&folder, "hsm.key", &line, &key).assert_fails_with("PIN is incorrect");
     }
+    let note = "hsm/.local/state/tidewater/refused-pins";
+    folder.write(note, [folder.read(note).as_bytes(), b"\xff"].concat());
     folder.write("hsm/pin", "0000\n");
     new_file(&folder, "hsm.key", &line, &key).assert_fails_with("has refused this PIN");
     folder.write("hsm/pin", "1234");
