@@ -249,8 +249,9 @@ mod tests {
             2027-01-15 > 15/1/2570|2027-01-15 > Friday, January 15, 2027|-A > #NAME?|=1+1 > 2|\
             2027-01-15 10:30:15.123456 > 2027/01/15 10:30:15.123|2027-01-15 1:2:3.1234 > 2027-01-15 1:2:3.1230|\
             2027-01-15 1:2:3.9999 > 2027-01-15 1:2:4.0000|\
-            2027-01 > urt-27|1-2 > 2-Urt|urt-2027 > urt-27|urtarrila 2027 > 01-urt-27|urt-27 > 46388|\
-            Jan-27 > urt-27|urt-5 > 05-urt|2027-01-05 10:30 > 5-urt-27 10:30|\
+            2027-01 > kohi-27|1-2 > 2-Kohi|kohi-2027 > kohi-27|kohitatea 2027 > 01-kohi-27|kohi-27 > 46388|\
+            4711-01 > Kohi-11|kohi-2027 > 1/1/2027|\
+            Jan-27 > kohi-27|kohi-5 > 05-kohi|2027-01-05 10:30 > 5-kohi-27 10:30|\
             ١٢٣ > 123|inv-1 > Inv-1|INV-0123 > 123|EUR100 > 100,00 €";
         changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [true; 2], "{it}"));
     }
@@ -258,6 +259,8 @@ mod tests {
     #[test]
     fn the_next_reference_of_a_series_is_not() {
         let changes = "1-1 > 1-27|2027-01 > 2027-02|2027-1 > 2127-1|INV-1 > INV-27|MARIA-1 > MARIO-1|\
+            INV-7A > INV-7B|VAT-DE-2027-01 > VAT-FR-2027-01|BONUS-2027 > 2027-02|INV-7 > 2027-02|\
+            INV-27 > INV-2027-001|\
             1-2 > INV-200|INV-2027-01 > INV-2027-02|PAY-1-2 > PAY-2-1|INV-7 > 8|\
             2027-01-05 10:30 > 2027-01-05 10:31|123 > 124|999 > 1000|27 > 2027|\
             000123 > 000124|202701150009 > 202701150010|100000 > 100001|1/9/2027 > 1/10/2027|\
@@ -266,6 +269,14 @@ mod tests {
             2027-01-15 10:30:15.123 > 2027-01-15 10:30:16.456|\
             2027-01-PAYROLL > 2027-BONUS|e50e8400-e29b-41d4-a716-446655440000 > 7";
         changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [false; 2], "{it}"));
+    }
+
+    /// These have the shapes of `INV-4711` and `INV-11`.
+    #[test]
+    fn an_unlisted_month_before_a_far_year_is_noticed() {
+        tidewater_testkit::expect_failure("paying-1", "told apart", || {
+            assert!(could_be_one("Kohi-4711 > Kohi-11")[0], "they are told apart");
+        });
     }
 
     #[test]

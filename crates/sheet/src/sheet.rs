@@ -223,8 +223,9 @@ impl Header {
         let is_text = |&it: &usize| {
             it != to && Some(it) != currency && !typed.contains(&format!("\"{}\"", cell(it)))
         };
-        let mut numbers =
-            (place + 1..cells.len()).filter(|&it| Mark::Point.read(cell(it)).is_some());
+        let mut numbers = (place + 1..cells.len()).filter(|&it| {
+            Mark::Point.read(cell(it)).or_else(|| Mark::Comma.read(cell(it))).is_some()
+        });
         let other =
             numbers.find(|it| (0..place).filter(is_text).any(|text| can_shift(text, it - place)));
         if let Some(other) = other.map(cell) {

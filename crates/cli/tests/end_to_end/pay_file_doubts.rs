@@ -144,6 +144,7 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
         "to,reference,amount,memo\n@,INV-5,1,250.00 usd for Q1",
         "to,reference,memo,amount,note\n@,INV-6,orders 12,13,100.00",
         "to,reference,amount,memo\n@,Rent Jan 15, 2027,950.00,",
+        "to,reference,amount,memo\n@,Rent Jan 15, 2027,\"950,00\",",
         "to,reference,amount,memo\n@,Rent January,2027,950.00",
         "to,reference,amount,memo\n@,Invoices 104.12, 104.13,80.00",
         "to,reference,amount,memo\n@,Invoices 104.12,104.13,80.00,",
