@@ -124,10 +124,7 @@ fn p6_the_sdk_gets_past_a_liar_within_10_s_at_the_longest_intervals() {
     let run = simulate(&scenario, None);
     let [median_s, longest_s] = [0.5, 1.0].map(|quantile| run.wait_s(quantile, |_| true));
     assert_eq!(run.violations, []);
-    assert!(median_s < 10.0 && longest_s < 25.0, "{median_s} and {longest_s} s");
-    expect_failure("clients-97", "it waits for the liar", || {
-        assert!(longest_s < 10.0, "it waits for the liar");
-    });
+    assert!(median_s < 10.0 && longest_s < 10.0, "{median_s} and {longest_s} s");
 }
 
 fn with_a_leader_that_splits_votes(seed: u64) -> Scenario {

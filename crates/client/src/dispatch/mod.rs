@@ -193,6 +193,7 @@ impl<W> Dispatcher<W> {
             self.swept_at = now;
             self.sweep(now);
             self.make_last_calls(now);
+            self.hedge_early(now);
         }
         self.release(now);
         self.backlog.pass_time(now);

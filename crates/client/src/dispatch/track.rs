@@ -9,12 +9,14 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use super::{MARGIN, MIN_TIMEOUT};
+use super::{MARGIN, MIN_TIMEOUT, ROUND};
 use tidewater_protocol::{Parameters, TransferId};
 
 /// The timeout before any receipt has come, and the most there is unless genesis sets long
 /// intervals: slow endpoints must not be able to raise it to many seconds.
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(1200);
+/// A receipt is due within this time (P6).
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// One sending of one transfer.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +59,12 @@ impl Timing {
         // is being sent, those are the only sign that the network moves.
         let current = self.frontier.filter(|(_, seen_at)| now - *seen_at < self.timeout);
         self.frontier = current.max(Some((first_sent_at, now)));
+    }
+
+    /// The age at which a copy must leave to be back in time, if the intervals make the timeout longer than that.
+    pub fn time_to_hedge(&self) -> Option<Duration> {
+        let latest = LONGEST_WAIT.saturating_sub(self.for_intervals / 2 + ROUND);
+        (latest < self.for_intervals).then_some(latest)
     }
 
     pub fn usual_latency(&self) -> Duration {

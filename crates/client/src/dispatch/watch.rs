@@ -160,6 +160,26 @@ impl<W> Dispatcher<W> {
         }
     }
 
+    /// Copies the transfers that long intervals leave no time to judge (F15). Nobody is blamed.
+    pub(super) fn hedge_early(&mut self, now: Instant) {
+        let Some(age) = self.timing.time_to_hedge().filter(|_| self.backlog.age().is_zero()) else {
+            return;
+        };
+        let is_due = |flight: &Flight<W>| {
+            let sent_at = flight.current.map(|it| flight.probe.map_or(it.sent_at, |(_, at)| at));
+            flight.objections.is_empty() && sent_at.is_some_and(|at| now - at >= age)
+        };
+        let mut due = Vec::from_iter(self.flights.iter().filter(|it| is_due(it.1)).map(|it| *it.0));
+        due.sort_unstable();
+        let is_moving = !self.laps.has_no_news_of(self.timing.timeout, now);
+        for id in due {
+            let is_free = is_moving && !self.flights[&id].copied;
+            if (is_free || self.balancer.budget.is_left()) && self.send_probe(id, now) && !is_free {
+                self.balancer.budget.spend();
+            }
+        }
+    }
+
     /// Sends elsewhere whatever went to `slot` up to `limit`.
     pub(super) fn rescue(&mut self, slot: Slot, limit: Instant, fault: Fault, now: Instant) {
         let attempts = &mut self.tracks[slot].attempts;
