@@ -8,8 +8,11 @@
 
 **Fix.** From protocol version 6 [the ledger keeps it](../the-ledger-keeps-the-no.md) (E33). An outbox calls only such a rejection final. Any other is a refusal, after which the same reference is tried again.
 
-**Still open** for rejections that an earlier release has told. While their outbox lasts, they are never tried again. Once it is lost, nothing leads from the wallet to them: they are in no chain, and no signed count covers them. Only a member can search the whole log, and a rule cannot be changed for blocks that are sealed.
+**Rejections that an earlier release has told** are only in their outbox. Once the network has version 6, the command, `pay-file` and the connector give each a *veto*: an order under its reference that is sure to be rejected, and is kept.
+The Python and Java outboxes heed vetoes, but make none, since their callers' signers expect only the order that was given. The command does it for their folders.
 
-**Tests.** `test_a_rejection_outlasts_its_outbox` and `test_a_rejection_that_version_5_cannot_keep…` in `test_references.py`, through all three outboxes; the tests named `e33_…`. The open part is `test_a_rejection_that_an_earlier_release_called_final…`, which is expected to fail.
+**Still open** if the outbox is lost before that. Nothing then leads from the wallet to those rejections: they are in no chain, and no signed count covers them. Only a member can search the whole log, and it cannot tell one that was called final from one that its caller is right to repeat.
 
-**Cost.** See the decision.
+**Tests.** `test_a_rejection_outlasts_its_outbox` and `test_a_rejection_that_version_5_cannot_keep…` in `test_references.py`, through all three outboxes; the tests named `e33_…`. Vetoes have `test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections`. The open part is `test_a_rejection_that_an_earlier_release_called_final…`, which is expected to fail.
+
+**Cost.** See the decision. The command searches a folder once for each wallet, after its payment. Without the outbox, a vetoed reference gives `insufficient_funds`, whatever the first reason was.

@@ -98,6 +98,10 @@ impl Debits {
             .then(|| (transfer.reference(), transfer.id()))
     }
 
+    pub fn has_horizon(&self) -> bool {
+        self.horizon.is_some()
+    }
+
     fn horizon_of(&self, wallet: WalletId) -> Option<Duration> {
         self.horizon.filter(|_| !self.storage.hides_orders(wallet))
     }

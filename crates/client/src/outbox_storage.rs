@@ -18,6 +18,8 @@ use crate::{OutboxError, sync_name};
 const MAX_LINES: usize = 1000;
 /// Ends a file of orders that are not [early](Filed::is_early).
 const FORMAT_MARK: &str = "format-2";
+/// Ends the name of the file that says that no early order needs a veto.
+const KEPT: &str = "kept";
 
 /// For each account of a wallet, how far its debits are stored.
 pub type Cursors = HashMap<Currency, Cursor>;
@@ -60,7 +62,7 @@ impl Stretch {
 pub struct Filed {
     /// Its number among the attempts at its reference, from 0.
     pub attempt: u32,
-    /// It needs no signatures.
+    /// As it was given, with or without signatures.
     pub order: Transfer,
     /// Whether a release filed it that called every rejection final. Its caller may then have paid anew
     /// under another reference, so it is never tried again after one.
@@ -90,6 +92,14 @@ pub trait OutboxStorage: Send + Sync {
     fn share_references(&self, one: WalletId, other: WalletId) -> bool {
         one == other
     }
+
+    /// The wallet's [early](Filed::is_early) orders that may have been rejected.
+    async fn early_orders(&self, _wallet: WalletId) -> Result<Vec<Transfer>, OutboxError> {
+        Ok(Vec::new())
+    }
+
+    /// The ledger now keeps all their rejections, so they need not be given again.
+    async fn note_early_orders_kept(&self, _wallet: WalletId) {}
 
     /// Whether it holds orders of this wallet that only the debits show. No horizon applies then.
     fn hides_orders(&self, _wallet: WalletId) -> bool {
@@ -158,6 +168,37 @@ impl OutboxStorage for Folder {
             path.try_exists()?.then(|| read_order(&path, attempt, reference)).transpose()
         };
         self.on_disk(wallet, &reference.to_string(), work).await
+    }
+
+    async fn early_orders(&self, wallet: WalletId) -> Result<Vec<Transfer>, OutboxError> {
+        let (folder, prefix) = (self.path.clone(), format!("{}-{wallet}-", self.network));
+        let work = move |kept: &Path| {
+            let mut orders = Vec::new();
+            if kept.try_exists()? || !folder.try_exists()? {
+                return Ok(orders);
+            }
+            for entry in fs::read_dir(&folder)? {
+                let name = entry?.file_name();
+                let digits =
+                    name.to_str().and_then(|it| it.strip_prefix(&prefix)?.strip_suffix(".0"));
+                let Some(Ok(reference)) = digits.map(hex::FromHex::from_hex) else { continue };
+                let (attempt, path) = latest_from(&folder.join(&name), 0)?;
+                let filed = read_order(&path, attempt, Reference(reference))?;
+                orders.extend(filed.is_early.then_some(filed.order));
+            }
+            Ok(orders)
+        };
+        self.on_disk(wallet, KEPT, work).await
+    }
+
+    /// The file only spares the next process a search.
+    async fn note_early_orders_kept(&self, wallet: WalletId) {
+        let text = "The ledger keeps all of this wallet's rejections.\n";
+        _ = self
+            .on_disk(wallet, KEPT, move |path| {
+                fs::File::create_new(path)?.write_all(text.as_bytes())
+            })
+            .await;
     }
 
     /// Those in the database of `pay-file`.

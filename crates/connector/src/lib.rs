@@ -32,6 +32,7 @@ mod sidecar;
 mod spellings;
 mod store;
 mod survey;
+mod vetoes;
 mod watched;
 mod watchlist;
 mod webhook;

@@ -147,6 +147,15 @@ impl OutboxStorage for Orders {
         self.latest(reference).await
     }
 
+    async fn early_orders(&self, _: WalletId) -> Result<Vec<Transfer>, OutboxError> {
+        let select = query(
+            "SELECT transfer FROM orders WHERE format IS NULL \
+             AND NOT EXISTS (SELECT 1 FROM applied WHERE id = orders.id) \
+             AND NOT EXISTS (SELECT 1 FROM other_debits WHERE reference = orders.reference)",
+        );
+        select.try_map(|it| transfer_in(&it)).fetch_all(&self.store.readers).await.map_err(failure)
+    }
+
     fn share_references(&self, one: WalletId, other: WalletId) -> bool {
         self.wallets.contains(&one) && self.wallets.contains(&other)
     }

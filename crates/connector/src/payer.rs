@@ -348,7 +348,9 @@ impl Payer {
             Err(Failure::Outbox(OutboxError::Unpaid(it))) => {
                 Denial::Refused(Some(it.0.id()), it.1.entry().outcome.to_string())
             }
-            Err(Failure::Outbox(OutboxError::ReferenceInUse(id))) => Denial::InUse(id),
+            Err(Failure::Outbox(OutboxError::ReferenceInUse(id) | OutboxError::Undone(id))) => {
+                Denial::InUse(id)
+            }
             Err(Failure::Paid(id)) => return Ok(self.fetch(id).await?.answer(order)),
             // The order that is in the way may never have been signed, since the key was paid.
             Err(contest @ Failure::Outbox(OutboxError::Contested(_))) => {

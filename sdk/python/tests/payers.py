@@ -53,7 +53,7 @@ class Payer:
             ended = self._run(*PROGRAMS[self.sdk], *(f"{name}={it}" for name, it in given.items()))
             return ended.stdout.strip() or ended.stderr
         ended = self._command(given)
-        if "other contents" in ended.stderr:
+        if "other contents" in ended.stderr or "needs a new reference" in ended.stderr:
             return "contested" if "no outcome yet" in ended.stderr else "referenceinuse"
         return ANSWERS.get(ended.returncode, ended.stderr)
 

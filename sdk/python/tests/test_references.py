@@ -151,14 +151,45 @@ def test_a_rejection_that_version_5_cannot_keep_is_not_called_final(version_5):
     for_each_sdk(localnet, case)
 
 
-def test_rejections_are_kept_from_the_handover_to_version_6_on(version_5):
-    def amend(name, *changes):
-        key = "localnet/validator-0/governance.key"
-        version_5.run("governance", "draft", *changes, "--out", name)
-        version_5.run("governance", "sign", name, "--key", key, "--out", f"{name}.0")
-        version_5.run("governance", "submit", name, f"{name}.0")
-        version_5.run("governance", "wait", name)
+def amend(localnet, name, *changes):
+    key = "localnet/validator-0/governance.key"
+    localnet.run("governance", "draft", *changes, "--out", name)
+    localnet.run("governance", "sign", name, "--key", key, "--out", f"{name}.0")
+    localnet.run("governance", "submit", name, f"{name}.0")
+    localnet.run("governance", "wait", name)
 
+
+def test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections(version_5):
+    def pay_file(name, amount):
+        (version_5.folder / "pay.csv").write_text(f"to,amount,reference\n{new},{amount},{name}\n")
+        words = f"pay-file pay.csv --from {PROVIDER} --currency MXN --outbox file --results out.csv"
+        return subprocess.run([BINARY, *words.split()], cwd=version_5.folder).returncode
+
+    def before(payer):
+        early = file_early(payer, "R", TOO_MUCH, 50).signed_by(payer.wallet)
+        assert not version_5.client().submit(early).applied
+
+    def after(payer):
+        fund(version_5, payer.key)
+        send = f"send --from {payer.key} --to {payer.to} --amount 5 --reference NEXT"
+        version_5.run(*send.split(), "--outbox", payer.sdk)
+        for _ in range(2):
+            assert payer.pay("R", TOO_MUCH) == "rejected"
+            payer.lose_outbox()
+
+    for_each_sdk(version_5, before)
+    new = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
+    assert pay_file("ROW", "0.01") == 5
+    with closing(sqlite3.connect(next(version_5.folder.glob("file/*.db")))) as database, database:
+        database.execute("UPDATE orders SET format = NULL")
+    amend(version_5, "raise", "--raise-version", "6")
+    for_each_sdk(version_5, after)
+    assert pay_file("NEXT", "500") == 0
+    shutil.rmtree(version_5.folder / "file")
+    assert pay_file("ROW", "0.01") == 3
+
+
+def test_rejections_are_kept_from_the_handover_to_version_6_on(version_5):
     def expect(answer):
         def case(payer):
             assert payer.pay("R", TOO_MUCH) == answer
@@ -167,10 +198,10 @@ def test_rejections_are_kept_from_the_handover_to_version_6_on(version_5):
         for_each_sdk(version_5, case)
 
     expect("refused")
-    amend("raise", "--raise-version", "6")
+    amend(version_5, "raise", "--raise-version", "6")
     expect("rejected")
     # This one ends the cut, so the rejections are read from a chunk.
-    amend("later", "--set", "max_deadline_ahead_ms=61000")
+    amend(version_5, "later", "--set", "max_deadline_ahead_ms=61000")
     for_each_sdk(version_5, lambda payer: fund(version_5, payer.key))
     expect("rejected")
 
@@ -385,6 +416,36 @@ def test_outboxes_are_right_after_a_loss_has_undone_their_payments(start, tmp_pa
     accept_loss(localnet)
     with start() as localnet:
         for_each_sdk(localnet, after)
+
+
+def test_a_rejection_that_a_loss_has_undone_is_not_paid(start):
+    def before(payer):
+        assert payer.pay("R", TOO_MUCH) == "rejected"
+
+    def after(payer):
+        fund(localnet, payer.key)
+        assert [payer.pay("R", TOO_MUCH), payer.pay("R")] == ["referenceinuse"] * 2
+
+    with start() as localnet:
+        for_each_sdk(localnet, before)
+        os.kill(localnet.processes[0], signal.SIGKILL)
+    accept_loss(localnet)
+    with start() as localnet:
+        for_each_sdk(localnet, after)
+
+
+def test_a_horizon_does_not_hide_a_rivals_receipt_that_the_folder_has_given(localnet):
+    def case(payer):
+        order = localnet.client().order(payer.wallet, payer.to, "USD", 500)
+        localnet.client().submit(replace(order, reference=reference("R")).signed_by(payer.wallet))
+        assert payer.pay("R", horizon_s=3600) == "applied"
+        paid_us = localnet.client().now_us()
+        while localnet.client().balance(payer.to, "USD").timestamp_us < paid_us + 2 * 10**6:
+            time.sleep(0.5)
+        next(payer.folder.glob("*-paid")).unlink()
+        assert (payer.pay("R", horizon_s=0), payer.paid("R")) == ("applied", 1)
+
+    for_each_sdk(localnet, case)
 
 
 def test_an_outbox_that_runs_through_a_loss_does_not_count_the_undone_receipts(start):

@@ -116,6 +116,7 @@ impl Connect {
         let port = TcpListener::bind(listen)
             .await
             .with_context(|| format!("cannot listen on {listen}"))?;
+        tokio::spawn(payer.clone().keep_early_rejections_when_possible());
         let mut terminate = signal(SignalKind::terminate())?;
         let url = format!("http://{}", port.local_addr()?);
         output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))?;

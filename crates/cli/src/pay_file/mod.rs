@@ -111,7 +111,7 @@ impl PayFile {
 
         results::clear(path)?;
         run.pay(&mut payments, began.elapsed()).await.with_context(refusal)?;
-        let finishing = tokio::spawn(async move { run.payer.finish().await });
+        let finishing = tokio::spawn(async move { Run::finish(&run.payer).await });
         results::write(path, &rows, &payments, &committee)
             .context("the rows have been sent; run the same command again for their outcomes")?;
         finishing.await?;

@@ -121,6 +121,12 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// What can be done while the results are written.
+    pub async fn finish(payer: &Payer) {
+        payer.keep_early_rejections().await;
+        payer.finish().await;
+    }
+
     /// Says whether the turn was too short.
     async fn pay_in_turn(
         &self,

@@ -13,6 +13,11 @@ pub enum OutboxError {
     /// Final: another order has used up the reference.
     #[error("this reference belongs to transfer {0}, which has other contents")]
     ReferenceInUse(TransferId),
+    /// Final: this transfer was called rejected, and an accepted loss has undone its receipt.
+    #[error(
+        "transfer {0} was rejected before the members accepted a loss; it needs a new reference"
+    )]
+    Undone(TransferId),
     /// Another order holds the reference for now. If that expires, the reference is free again.
     #[error(
         "this reference is held by transfer {0}, which has other contents and no outcome yet; \

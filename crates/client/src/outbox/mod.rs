@@ -10,6 +10,7 @@
 mod error;
 mod owners;
 mod request;
+mod vetoes;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -132,7 +133,8 @@ impl Outbox {
     }
 
     /// Whether one order is a repeat of the other, if they have the same reference. A repeat gives a
-    /// hold the same expiry, or counts the same life from a later moment.
+    /// hold the same expiry, or counts the same life from a later moment. Any order repeats a
+    /// [veto](Self::keep_early_rejections).
     pub fn is_repeat(one: &Transfer, other: &Transfer) -> bool {
         let (mut action, other_action) = (one.action(), other.action());
         if let (Ok(Action::Hold { terms }), Ok(Action::Hold { terms: others })) =
@@ -145,7 +147,7 @@ impl Outbox {
                 terms.expiry = others.expiry;
             }
         }
-        action == other_action && one.memo() == other.memo()
+        (action == other_action && one.memo() == other.memo()) || vetoes::is_veto(one)
     }
 
     /// Whether `path` is named like a file of an outbox. To replace one is to pay its reference again.
@@ -173,7 +175,9 @@ impl Outbox {
         let mut request = Request::new(self, order).await?;
         let error = loop {
             let stored = match request.take_up().await {
-                Ok(Stored::Settled(transfer, receipt)) => return Ok((transfer, Ok(receipt))),
+                Ok(Stored::Settled(transfer, receipt)) => {
+                    return Ok(request.tell((transfer, Ok(receipt))).await?);
+                }
                 Ok(open) => open,
                 Err(error) => break error,
             };
@@ -186,7 +190,7 @@ impl Outbox {
             }
             let result = self.client.submit_unnoted(signed.clone()).await;
             match request.conclude((signed, result), matches!(stored, Stored::New(_))).await {
-                Ok(Some(answer)) => return Ok(answer),
+                Ok(Some(answer)) => return Ok(request.tell(answer).await?),
                 Ok(None) => {}
                 Err(error) => break error,
             }
@@ -202,6 +206,11 @@ impl Outbox {
     ///
     /// If the stored order has other keys or payers, this waits until that has expired.
     pub async fn store(&self, order: &Order) -> Result<Stored, OutboxError> {
-        Request::new(self, order).await?.take_up().await
+        let mut request = Request::new(self, order).await?;
+        let stored = request.take_up().await?;
+        if let Stored::Settled(transfer, receipt) = stored.clone() {
+            _ = request.tell((transfer, Ok(receipt))).await?;
+        }
+        Ok(stored)
     }
 }

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::{
-    Order, Outcome, Receipt, Rejection, Timestamp, Transfer, TransferError, Verified, WalletId,
+    Order, Outcome, Receipt, Rejection, Signatory, Timestamp, Transfer, TransferError, Verified,
+    WalletId,
 };
 
 use super::owners::{debited_by, filing_wallets, is_owner, owners_of};
+use super::vetoes::is_veto;
 use super::{BEYOND_ANY_LIFETIME, Outbox, OutboxError, Stored, Submitted};
 use crate::debits::Need;
 use crate::holds::hold_ended_by;
@@ -69,7 +71,19 @@ impl<'a> Request<'a> {
             self.note(filed.transfer());
             let found = match &filed {
                 _ if filed.is_applied() => None,
-                Stored::Settled(..) => self.find_outcome(Need::After(Instant::now())).await?,
+                Stored::Settled(..) => self
+                    .find_outcome(Need::After(Instant::now()))
+                    .await?
+                    .filter(|it| !is_veto(it.transfer())),
+                Stored::Open(told)
+                    if is_signed(told) && self.latest().await?.is_some_and(|it| was_told(&it)) =>
+                {
+                    match Box::pin(self.client.resolve(told)).await {
+                        Ok(_) => continue,
+                        Err(SubmitError::Expired(_)) => return Err(OutboxError::Undone(told.id())),
+                        Err(_) => return Err(ReadError::Unconfirmed.into()),
+                    }
+                }
                 open => self.find_outcome(Need::Until(open.transfer().deadline())).await?,
             };
             match self.if_same(found.unwrap_or(filed)) {
@@ -126,6 +140,33 @@ impl<'a> Request<'a> {
             }
             result => Ok(Some((sent, result))),
         }
+    }
+
+    /// Files what the debits may not show for ever, before the caller hears it: a rejection, which an accepted
+    /// loss can undo, and another outbox's payment, which a horizon hides.
+    pub async fn tell(&self, answer: Submitted) -> Result<Submitted, OutboxError> {
+        let (sent, Ok(receipt)) = &answer else { return Ok(answer) };
+        let is_rejected = receipt.entry().outcome != Outcome::Applied;
+        if !(is_rejected || self.outbox.debits.has_horizon())
+            || !self.client.uses_up_reference(sent, receipt)
+        {
+            return Ok(answer);
+        }
+        let blank = |it: Transfer, signer: Signatory| it.with_signature(signer.key, &[0; 64]);
+        let order = sent.signers().filter(|_| !is_rejected).try_fold(sent.clone(), blank)?;
+        for &wallet in self.owners.iter().filter(|&&it| is_owner(it, sent)) {
+            let latest = self.outbox.storage.latest(wallet, sent.reference()).await?;
+            let is_there =
+                |it: &Filed| it.order.id() == sent.id() && (!is_rejected || was_told(it));
+            if !latest.as_ref().is_some_and(|it| it.is_early || was_told(it) || is_there(it)) {
+                let next = latest.map_or(0, |it| it.attempt + 1);
+                // No first attempt counts as told.
+                for attempt in next..=next.max(is_rejected.into()) {
+                    self.outbox.storage.file(wallet, attempt, &order).await?;
+                }
+            }
+        }
+        Ok(answer)
     }
 
     /// After `duplicate_reference`, a transfer that this outbox may never find has used up the reference.
@@ -314,20 +355,26 @@ impl<'a> Request<'a> {
     }
 
     /// A filed order with its outcome, unless it has left the reference free for one that is `recent`.
-    async fn holder(
-        &self,
-        Filed { order, is_early, .. }: Filed,
-        recent: &Transfer,
-    ) -> Option<Stored> {
+    async fn holder(&self, filed: Filed, recent: &Transfer) -> Option<Stored> {
+        let (was_told, Filed { order, is_early, .. }) = (was_told(&filed), filed);
         // A wrong clock has dated it. No reading serves such a deadline, so nobody has signed it.
         let is_misdated = order.deadline() > recent.deadline() + BEYOND_ANY_LIFETIME
             && order.deadline().payer_count().is_some();
         match Box::pin(self.client.lookup(&order)).await {
-            Ok(Resolution::Expired(_)) => None,
+            Ok(Resolution::Expired(_)) if !was_told => None,
             Ok(Resolution::Settled(sent, receipt)) => {
                 (is_early || self.is_final(&sent, &receipt)).then(|| Stored::Settled(sent, receipt))
             }
             _ => (!is_misdated).then_some(Stored::Open(order)),
         }
     }
+}
+
+fn is_signed(order: &Transfer) -> bool {
+    order.missing_signers().next().is_none()
+}
+
+/// Whether a caller has heard that it was rejected for good. It is then filed again, with its signatures.
+fn was_told(filed: &Filed) -> bool {
+    filed.attempt > 0 && is_signed(&filed.order)
 }

@@ -100,6 +100,7 @@ class Debits:
         self, client: Client, folder: Path, wallet: str, horizon: timedelta | None
     ) -> None:
         self._client, self._wallet, self._horizon = client, wallet, horizon
+        self.has_horizon = horizon is not None
         self._path = folder / f"{client.genesis.network.hex()}-{wallet}-paid"
         # `pay-file` keeps its orders there, so only the debits show them, however old.
         self._database = folder / f"{client.genesis.network.hex()}-{wallet}.db"

@@ -30,6 +30,7 @@ _BEYOND_ANY_LIFETIME_US = 15 * 60 * 10**6
 # An order with other contents is waited for this long. If it was sent, it then has a receipt (P6).
 _CONTEST_WAIT_S = 10
 _POLL_S = 0.25
+_VETO_MEMO = b"rejected before version 6"
 
 
 class Held(NamedTuple):
@@ -83,11 +84,18 @@ class Request:
 
     def check(self, held: Held) -> Held:
         """Puts in the place of what this folder holds any transfer that used up the reference."""
+        if not held.receipt and _was_told(held.transfer):
+            try:
+                held = Held(held.transfer, self._client.resolve(held.transfer.id))
+            except Expired:
+                why = "it was rejected before the members accepted a loss; use a new reference"
+                raise ReferenceInUse(held.transfer.id, why) from None
         if not held.receipt:
             held = self._find_outcome(Need(held.transfer.order.deadline_us)) or held
         elif not held.receipt.applied:
-            held = self._find_outcome(Need(after=time.monotonic())) or held
-        return self._if_same(held)
+            found = self._find_outcome(Need(after=time.monotonic()))
+            held = found if found and not _is_veto(found.transfer.order) else held
+        return self._tell(self._if_same(held))
 
     def witness(self, sent: Transfer, result: Receipt | NoReceipt) -> None:
         if isinstance(result, Receipt):
@@ -115,11 +123,11 @@ class Request:
         if latest.transfer.id != transfer.id and self._holder(latest, transfer):
             return None
         if found := self._find_outcome(Need(after=time.monotonic())):
-            return self._if_same(found).receipt
+            return self._tell(self._if_same(found)).receipt
         if isinstance(result, NoReceipt):
             raise result
         if latest.is_early or self._is_final(Record(transfer, result)):
-            return result
+            return self._tell(Held(transfer, result)).receipt
         raise Refused(transfer.id, result.outcome.name.lower(), result)
 
     def unknown(self, cause: Unavailable) -> UnknownOutcome:
@@ -162,6 +170,29 @@ class Request:
         time.sleep(1 - lost_us / 1e6)
         return claiming(replace(self._order, deadline_us=latest_us + 10**6), named)
 
+    def _tell(self, held: Held) -> Held:
+        """Files what the debits may not show for ever, before the caller hears it.
+
+        An accepted loss can undo a rejection, and a horizon hides another outbox's payment.
+        """
+        sent, receipt = held.transfer, held.receipt
+        if not receipt or not uses_up_reference(Record(sent, receipt), self._client.epochs.chain):
+            return held
+        for wallet in sorted(it for it in self._owners if is_owner(it, sent)):
+            if receipt.applied and not self._debits_of(wallet).has_horizon:
+                continue
+            if latest := self._files.latest(wallet, self._order):
+                is_there = receipt.applied and latest.transfer.id == sent.id
+                if is_there or latest.is_early or _was_told(latest.transfer):
+                    continue
+            attempt = self._files.latest_attempt(wallet, self._order) + bool(latest)
+            blanks = bytes(64 * len(sent.order.signers) * receipt.applied)
+            filed = Transfer(sent.data[: len(sent.data) - len(blanks)] + blanks)
+            # No first attempt counts as told.
+            for number in range(attempt, max(attempt, not receipt.applied) + 1):
+                self._files.store_if_absent(wallet, number, filed)
+        return held
+
     def _need(self) -> Need:
         return Need(self._client.now_us() + self._lifetime_us)
 
@@ -178,7 +209,7 @@ class Request:
             later_us = self._order.deadline_us - order.deadline_us
             if min(abs(gap_us), abs(gap_us - later_us)) <= _BEYOND_ANY_LIFETIME_US:
                 action = Hold(replace(action.terms, expiry_us=order.action.terms.expiry_us))
-        return (order.action, order.memo) == (action, self._order.memo)
+        return (order.action, order.memo) == (action, self._order.memo) or _is_veto(order)
 
     def _if_same(self, held: Held) -> Held:
         if self._is_same(held.transfer):
@@ -261,7 +292,7 @@ class Request:
         try:
             record = self._client.lookup(stored.id)
         except Expired:
-            is_free = True
+            is_free = not _was_told(stored)
         except Unavailable:
             pass
         if record:
@@ -269,6 +300,16 @@ class Request:
         if is_free:
             self._freed.add(stored.id)
         return None if is_free else Held(stored, record.receipt if record else None)
+
+
+def _was_told(filed: Transfer) -> bool:
+    """Whether a caller has heard that it was rejected for good. It is then filed again, signed."""
+    return not filed.missing()
+
+
+def _is_veto(order: Order) -> bool:
+    """Whether it stands for the rejection of any order under its reference."""
+    return order.memo == _VETO_MEMO and any(leg.amount == 2**64 - 1 for leg in order.legs)
 
 
 def _hold_ended_by(order: Order) -> bytes | None:

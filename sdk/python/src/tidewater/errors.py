@@ -104,8 +104,10 @@ class Refused(NoReceipt):
 class ReferenceInUse(NoReceipt):
     """Final: this other transfer has used up the reference. Nothing more was paid."""
 
-    def __init__(self, id: bytes) -> None:
-        super().__init__(id, "it has the same reference, and other contents")
+    def __init__(
+        self, id: bytes, why: str = "it has the same reference, and other contents"
+    ) -> None:
+        super().__init__(id, why)
 
 
 class Contested(NoReceipt):

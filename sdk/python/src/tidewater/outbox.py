@@ -130,7 +130,8 @@ class Outbox:
     def _pay(self, request: Request, sign: Sign) -> Receipt:
         try:
             while not (receipt := (held := request.take_up()).receipt):
-                [result] = self._client._submit([_signed(held.transfer, sign)])
+                held = held._replace(transfer=_signed(held.transfer, sign))
+                [result] = self._client._submit([held.transfer])
                 request.witness(held.transfer, result)
                 if receipt := request.conclude(held, result):
                     break

@@ -150,6 +150,10 @@ final class Debits {
     return now.minus(horizon.filter(it -> it.compareTo(all) < 0 && Files.notExists(database)).orElse(all));
   }
 
+  boolean hasHorizon() {
+    return horizon.isPresent();
+  }
+
   boolean hasRead(Need need) {
     Need last = met;
     return last != null

@@ -81,7 +81,11 @@ public abstract sealed class NoReceiptException extends Exception {
   /** Final: this other transfer has used up the reference. Nothing more was paid. */
   public static final class ReferenceInUse extends NoReceiptException {
     ReferenceInUse(TransferId id) {
-      super(id, "it has the same reference, and other contents");
+      this(id, "it has the same reference, and other contents");
+    }
+
+    ReferenceInUse(TransferId id, String why) {
+      super(id, why);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import tidewater.Debits.Need;
 import tidewater.OrderFiles.Filed;
@@ -23,6 +25,7 @@ final class OutboxRequest {
   /** An order with other contents is waited for this long. If it was sent, it then has a receipt (P6). */
   private static final Duration CONTEST_WAIT = Duration.ofSeconds(10);
   private static final long POLL_MS = 250;
+  private static final Bytes VETO_MEMO = Bytes.fromText("rejected before version 6");
 
   private final Client client;
   /** Null if it goes past the folder's orders. */
@@ -106,8 +109,17 @@ final class OutboxRequest {
   }
 
   private Started start(Held filed) throws NoReceiptException, IOException, InterruptedException {
+    if (filed.receipt.isEmpty() && wasTold(filed.transfer)) {
+      String why = "it was rejected before the members accepted a loss; use a new reference";
+      Optional<Receipt> receipt = outcomeOf(filed.transfer);
+      if (receipt.isEmpty()) {
+        throw new NoReceiptException.ReferenceInUse(filed.transfer.id(), why);
+      }
+      return start(new Held(filed.transfer, receipt, false));
+    }
     Need need = filed.receipt.isPresent() ? Need.now() : Need.until(filed.transfer.order().deadline());
-    Held held = ifSame(filed.isApplied() ? filed : findOutcome(need).orElse(filed));
+    Optional<Held> found = filed.isApplied() ? Optional.empty() : findOutcome(need);
+    Held held = tell(ifSame(found.filter(it -> filed.receipt.isEmpty() || !isVeto(it.transfer.order())).orElse(filed)));
     if (held.receipt.isPresent()) {
       return held.receipt::get;
     } else if (!canSign(held.transfer)) {
@@ -122,7 +134,7 @@ final class OutboxRequest {
     }
     CompletableFuture<Receipt> ending = client.submitAsync(signed);
     debits.forEach(it -> it.witness(signed, ending));
-    return () -> conclude(held, ending);
+    return () -> conclude(new Held(signed, Optional.empty(), held.isNew), ending);
   }
 
   /**
@@ -158,13 +170,54 @@ final class OutboxRequest {
     }
     Optional<Held> found = findOutcome(Need.now());
     if (found.isPresent()) {
-      return ifSame(found.get()).receipt.orElseThrow();
+      return tell(ifSame(found.get())).receipt.orElseThrow();
     } else if (receipt == null) {
       throw failure;
     } else if (!latest.isEarly() && !isFinal(new LogRecord(transfer, receipt))) {
       throw new NoReceiptException.Refused(receipt);
     }
-    return receipt;
+    return tell(new Held(new LogRecord(transfer, receipt))).receipt.orElseThrow();
+  }
+
+  /**
+   * Files what the debits may not show for ever, before the caller hears it: a rejection, which an accepted
+   * loss can undo, and another outbox's payment, which a horizon hides.
+   */
+  private Held tell(Held held) throws IOException {
+    Transfer sent = held.transfer;
+    if (files == null || held.receipt.filter(it -> client.usesUpReference(sent, it)).isEmpty()) {
+      return held;
+    }
+    for (Address wallet : owners) {
+      if (!Owners.include(wallet, sent) || held.isApplied() && !debitsOf.apply(wallet).hasHorizon()) {
+        continue;
+      }
+      Optional<Filed> latest = files.latest(wallet, order.reference());
+      Predicate<Filed> isThere = it -> held.isApplied() && it.transfer().id().equals(sent.id());
+      if (latest.filter(isThere.or(it -> it.isEarly() || wasTold(it.transfer()))).isEmpty()) {
+        byte[] bytes = sent.bytes().toArray();
+        int blanks = held.isApplied() ? Layout.SIGNATURE_SIZE * sent.order().signers().size() : 0;
+        Arrays.fill(bytes, bytes.length - blanks, bytes.length, (byte) 0);
+        Transfer filed = Transfer.parse(Bytes.of(bytes).toString());
+        int next = latest.isEmpty() ? 0 : files.latestAttempt(wallet, order.reference()) + 1;
+        // No first attempt counts as told.
+        for (int attempt = next; attempt <= Math.max(next, held.isApplied() ? 0 : 1); attempt++) {
+          files.storeIfAbsent(files.path(wallet, order.reference(), attempt), filed, new HashMap<>());
+        }
+      }
+    }
+    return held;
+  }
+
+  /** Whether a caller has heard that it was rejected for good. It is then filed again, with its signatures. */
+  private static boolean wasTold(Transfer filed) {
+    return filed.missing().isEmpty();
+  }
+
+  /** Whether it stands for the rejection of any order under its reference. */
+  private static boolean isVeto(Order it) {
+    return it.memo().equals(VETO_MEMO)
+        && it.action().legs().stream().anyMatch(leg -> leg.amount().minorUnits().bitCount() == Long.SIZE);
   }
 
   /** Waits for its receipt, or until it is proven expired. */
@@ -197,7 +250,7 @@ final class OutboxRequest {
         action = new Action.Hold(new HoldTerms(it.legs(), it.resolver(), expiry, it.lock()));
       }
     }
-    return first.action().equals(action) && first.memo().equals(order.memo());
+    return first.action().equals(action) && first.memo().equals(order.memo()) || isVeto(first);
   }
 
   private Held ifSame(Held held) throws NoReceiptException {
@@ -362,7 +415,7 @@ final class OutboxRequest {
       settled = client.lookup(stored.id());
       isFree = settled.map(it -> !filed.isEarly() && !isFinal(it)).orElse(isFree);
     } catch (NoReceiptException.Expired neverTookEffect) {
-      isFree = true;
+      isFree = !wasTold(stored);
     } catch (UnavailableException tooFewAnswers) {
       // It may still take effect.
     }

@@ -1,0 +1,47 @@
+//! Makes the rejections that earlier releases have told outlast the database.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use tidewater_protocol::{Signatory, Transfer};
+
+use crate::Payer;
+
+/// The pause between two looks at the protocol's version.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause after a failure. Each try searches all orders.
+const RETRY_INTERVAL: Duration = Duration::from_mins(10);
+
+impl Payer {
+    /// [Has the ledger keep them](tidewater_client::Outbox::keep_early_rejections), and says whether nothing failed.
+    pub async fn keep_early_rejections(&self) -> bool {
+        let mut is_done = true;
+        for (&wallet, keys) in &self.wallets {
+            let signers =
+                Vec::from_iter(keys.signers.iter().map(|it| Signatory { wallet, key: it.id() }));
+            let keys = keys.clone();
+            let sign = move |veto: &Transfer| {
+                let veto = veto.clone();
+                keys.clone()
+                    .with(move |all| all.iter().try_fold(veto, |it, key| key.cosign(&it)))
+                    .boxed()
+            };
+            if let Err(error) = self.outbox.keep_early_rejections(&signers, sign).await {
+                tracing::warn!(%wallet, %error, "only the database knows some earlier rejections");
+                is_done = false;
+            }
+        }
+        is_done
+    }
+
+    /// The same, as soon as the network has protocol version 6, and until it succeeds.
+    pub async fn keep_early_rejections_when_possible(self: Arc<Self>) {
+        while !self.client.network().committee().configuration().keeps_rejections() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        while !self.keep_early_rejections().await {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
