@@ -2,9 +2,6 @@
 
 Tests from outside, and the authors of the fixes, left these. Each was seen once, or comes from reading. None has a script that repeats it.
 
-## Paying
-
-
 ## Recovering and upgrading
 
 - If b1e7e849 has upgraded an early network on which a member moved during an amendment that then lapsed, a replay gives other checkpoints.
@@ -13,4 +10,4 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 ## Not tried since the fixes
 
-Lying validators, wrong clocks and policies against the new outboxes. `signer set-up` on real processes, by anybody but its author. A loss among more than four members, or with coded history. A real S3 service. The gateway's pacs.002 against its schema.
+Lying validators, wrong clocks and policies against the new outboxes. `signer set-up` on real processes, by anybody but its author. A loss among more than four members, or with coded history. A real S3 service.

@@ -173,8 +173,9 @@ impl<W> Dispatcher<W> {
         due.sort_unstable();
         let is_moving = !self.laps.has_no_news_of(self.timing.timeout, now);
         for id in due {
-            let is_free = is_moving && !self.flights[&id].copied;
-            if (is_free || self.balancer.budget.is_left()) && self.send_probe(id, now) && !is_free {
+            if is_moving && !self.flights[&id].copied {
+                self.send_probe(id, now);
+            } else if self.balancer.budget.is_left() && self.send_probe(id, now) {
                 self.balancer.budget.spend();
             }
         }
