@@ -3,7 +3,7 @@
 use tidewater_protocol::{AddedParameter, Parameters};
 use tidewater_scenario::FaultPlan;
 use tidewater_simulator::{Scenario, Summary, Trace, Widening, run_seeds, simulate};
-use tidewater_testkit::{TestNetwork, expect_failure};
+use tidewater_testkit::TestNetwork;
 
 fn passing(count: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Summary {
     let summary = run_seeds(0..count, |seed| simulate(&scenario(seed), None), |_| {});
