@@ -10,7 +10,7 @@
 
 **Rejected.** To look the claims up for every wallet with settings would reject a fee that such a wallet rightly sends under a payment's reference. A flag in the wallet's settings would change every checkpoint's format.
 
-**What is left.** Earlier versions keep their rule, since their blocks are sealed. Members who reset an issuer choose its new key, and that ends the guard too.
+**What is left.** Earlier versions keep their rule, since their blocks are sealed.
 
 **Test.** `e31_outlasts_the_removal_of_the_policy`. The checker's replay has the rule as well.
 

@@ -13,6 +13,7 @@ use tidewater_protocol::{
 use crate::Ledger;
 use crate::controls::{Control, Controls};
 use crate::cuts::Cuts;
+use crate::guards::term_of_guard;
 use crate::wallet_hash::WalletHash;
 
 impl Ledger {
@@ -52,6 +53,7 @@ impl Ledger {
         let currencies = &self.governance.configuration().currencies;
         let mut issuers: Vec<_> = currencies.iter().map(|it| it.issuer).collect();
         let is_early = self.governance.configuration().is_early();
+        let guard = term_of_guard(&self.governance, self.tip.timestamp);
         let changes = Arc::make_mut(&mut self.governance).hand_over(self.tip);
         self.set_governance(self.governance.clone());
         for change in changes {
@@ -65,6 +67,8 @@ impl Ledger {
                     }
                 }
                 Change::ResetIssuer { issuer, signing_key, recovery_key } => {
+                    let was_guarded =
+                        self.references.guards(&self.controls.copy_of(issuer), self.tip.timestamp);
                     self.amend(issuer, |it| {
                         let numbers = (it.sequence, it.recovery_sequence);
                         it.reset(signing_key, recovery_key);
@@ -72,6 +76,9 @@ impl Ledger {
                             it.count_as_early(numbers, None);
                         }
                     });
+                    if was_guarded {
+                        self.references.keep_guard(&self.controls.copy_of(issuer), guard);
+                    }
                 }
                 _ => {}
             }

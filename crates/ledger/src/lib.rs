@@ -20,6 +20,7 @@ mod checkpoint;
 mod controls;
 mod cuts;
 mod epochs;
+mod guards;
 mod holds;
 mod instruction;
 mod ledger;

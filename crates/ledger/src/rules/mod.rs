@@ -16,6 +16,7 @@ use tidewater_protocol::{
 use crate::accounts::{AccountNumber, Accounts, Guess};
 use crate::controls::{Control, Controls, Freeze};
 use crate::epochs::{check_new_issuers, withdraw_consent_to_issue};
+use crate::guards::term_of_guard;
 use crate::holds::Holds;
 use crate::references::References;
 use crate::rows::AccountKey;
@@ -238,7 +239,7 @@ impl Entry<'_> {
             control.count_as_early(numbers, Some(role));
         }
         if was_guarded {
-            self.stay_guarded(&control);
+            self.references.keep_guard(&control, term_of_guard(self.governance, self.timestamp));
         }
         self.undo_log.put_control(self.controls, wallet, control);
         Ok(())

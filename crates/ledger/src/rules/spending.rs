@@ -9,9 +9,6 @@ use crate::controls::Control;
 use crate::policy::Approvals;
 use crate::references::{Term, fingerprint};
 
-/// The first protocol version in which E31 outlasts a policy.
-const LASTING_GUARDS_VERSION: u32 = 6;
-
 /// The controls whose daily limits an order uses, as they are to be if it is applied.
 pub(super) type Charges = Vec<(WalletId, Control)>;
 type Claims = SmallVec<[Fingerprint; 2]>;
@@ -36,25 +33,9 @@ impl Request<'_> {
     }
 }
 
-/// The claim that a wallet has lately had a policy. No fingerprint may be claimed twice at once, so
-/// each change of its settings has its own.
-fn former_policy(control: &Control) -> Fingerprint {
-    fingerprint("former policy", &(control.wallet, control.sequence))
-}
-
 impl Entry<'_> {
-    /// Whether a wallet has a policy, or orders that were signed under one may still be live (E31).
     pub(super) fn is_guarded(&self, control: &Control) -> bool {
-        control.policy.is_some()
-            || self.references.is_claimed(&former_policy(control), self.timestamp)
-    }
-
-    /// Keeps a wallet guarded whose settings have just changed.
-    pub(super) fn stay_guarded(&mut self, changed: &Control) {
-        let is_due = self.governance.configuration().version >= LASTING_GUARDS_VERSION;
-        if is_due && changed.policy.is_none() {
-            self.keep(Claims::from_iter([former_policy(changed)]), Charges::new());
-        }
+        self.references.guards(control, self.timestamp)
     }
 
     /// Pays the legs, or holds them if they are those of some `terms`.

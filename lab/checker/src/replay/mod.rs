@@ -184,6 +184,7 @@ impl Replay {
         self.pass_time(claimed.last.timestamp);
         let was_due = self.is_handover_due(claimed.last.timestamp);
         let mut before = self.governance.configuration().clone();
+        let claim_end = self.claim_end(claimed.last.timestamp);
         for change in self.governance.hand_over(claimed.last) {
             match change {
                 Change::AddCurrency { rules, .. } => {
@@ -196,8 +197,10 @@ impl Replay {
                     wallet.sequence += 1;
                     wallet.recovery_sequence = wallet.sequence;
                     self.wallets.insert(issuer, wallet);
+                    if before.version >= 6 && self.is_guarded(issuer, claimed.last.timestamp) {
+                        self.guarded_until.insert(issuer, claim_end);
+                    }
                     self.policies.remove(&issuer);
-                    self.guarded_until.remove(&issuer);
                 }
                 _ => {}
             }
