@@ -10,4 +10,4 @@
 
 **Cost.** None. A read that hangs only in the scrub still goes unreported until `scrub.max_age_s` has passed.
 
-**Waits that have an end or a report already.** Requests to the archive and to the signer time out. A voting log that hangs is a hindrance. An executor, a cutter or a worker that hangs makes the validator `behind`, and a core `stuck`.
+**Waits that have an end or a report already.** Requests to the archive and to the signer time out. A voting log that hangs is a hindrance. An executor or a worker that hangs makes the validator `behind`, and a core `stuck`. We wrongly thought so of [the cutter](starts-2-a-hung-cutter-counts-in-a-turn.md) too.

@@ -17,6 +17,9 @@ use crate::shared::Shared;
 /// A step of repair that takes longer waits for something that hangs. The archive's timeouts are far shorter.
 const LONGEST_REPAIR_STEP: Duration = Duration::from_secs(300);
 
+/// A cutter that is later may hang, and execution would then soon stop.
+const LONGEST_CUT: Duration = Duration::from_secs(10);
+
 /// Says how much history is lacking, and which parts peers should be asked for.
 pub struct Tally {
     shared: Arc<Shared>,
@@ -92,8 +95,10 @@ impl Tally {
     pub fn lacking_blocks(&self) -> u64 {
         let Shared { history, doubts, own_past, .. } = &*self.shared;
         let is_archive_lacking = self.is_archive_lacking();
+        let is_cut_overdue = self.shared.uncut.read().cutters_lag() >= LONGEST_CUT;
         let is_unsure = self.is_log_lacking()
             || is_archive_lacking
+            || is_cut_overdue
             || own_past.lock().is_some()
             || is_overdue(&self.shared);
         doubts.collect(history);

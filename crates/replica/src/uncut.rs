@@ -57,6 +57,14 @@ impl Uncut {
             || blocks.map(CutMeter::weight_of).sum::<u64>() < unfinished_weight
     }
 
+    /// For how long the oldest cut has been due, by the blocks' time.
+    pub fn cutters_lag(&self) -> Duration {
+        let ends = self.due.front().zip(self.blocks.back());
+        ends.map_or(Duration::ZERO, |(due, newest)| {
+            newest.results.timestamp.since(due.last.timestamp)
+        })
+    }
+
     /// Whether execution waits for the cutter, or will at the next cut.
     pub fn is_cutter_late(&self) -> bool {
         self.is_awaited || self.due.len() > 1

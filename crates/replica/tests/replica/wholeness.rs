@@ -154,3 +154,22 @@ fn w15_history_is_not_whole_while_repair_hangs() {
     assert_eq!((20..60).find(|&minute| !is_whole_at(minute, false)), Some(25));
     assert!(is_whole_at(26, true));
 }
+
+#[test]
+fn c10_nobody_counts_on_a_member_whose_cut_is_overdue() {
+    let history = History::new();
+    let options = tidewater_storage::Options::default();
+    let mut rig = Rig::open_with(&history, tidewater_lab_disk::MemoryDisk::new(0), options);
+    rig.run_sealed_to(20);
+    let is_overdue = |&height: &u64| {
+        assert!(rig.store_block(tidewater_protocol::Height(height)));
+        rig.execute_and_certify(tidewater_protocol::Height(height));
+        !rig.is_whole()
+    };
+    assert_eq!(
+        (21..60).find(is_overdue),
+        Some(41),
+        "the cut is due at 21, and 20 blocks take 10 s"
+    );
+    assert!(rig.stays());
+}
