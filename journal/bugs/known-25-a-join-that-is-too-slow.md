@@ -10,7 +10,7 @@
 So one that cannot fetch state as fast as it changes cannot fetch the log either, and would only join again. A liar could also make every peer keep a second copy of the state. We reasoned this, and did not build it.
 
 **The upgrade** from an earlier format was listed here too. It always ends, since each run converts only what is there, and the old validators halt at the handover.
-The fault was another: `--declare-ready` declared after one run, however much had been added meanwhile, and payments then waited for that rest. It now repeats until a run takes under a minute, or as long as the one before. If runs grow, it refuses.
+The fault was another: `--declare-ready` declared after one run, however much had been added meanwhile, and payments then waited for that rest. It now repeats until a run takes under a minute, or is no shorter than the one before. If such a run takes over ten minutes, it refuses.
 
 **Tests.** `e14_a_join_ends_although_its_peer_is_three_times_as_fast` stays marked. `e14_a_join_that_comes_no_closer_says_so_and_ends_once_its_peer_slows_down` is new.
 `a_member_declares_only_once_its_conversion_has_caught_up` tests that rule with made-up times.

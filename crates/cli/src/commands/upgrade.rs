@@ -24,6 +24,8 @@ const BAR: &str = "{wide_bar} {msg} {human_pos} of {human_len}, {eta} left";
 const LINE_INTERVAL: Duration = Duration::from_secs(10);
 /// After a conversion that has taken less, little has been added to the log.
 const SHORT_ROUND: Duration = Duration::from_secs(60);
+/// With a long history, a conversion may take this long although hardly anything is new.
+const LONGEST_IDLE_ROUND: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 const AFTER_A_GAP: &str = "The old program repairs that from its peers, so let it run until its \
@@ -225,8 +227,7 @@ fn catch_up<T>(mut round: impl FnMut() -> anyhow::Result<(T, Duration)>) -> anyh
     let mut before = Duration::MAX;
     loop {
         let (conversion, took) = round()?;
-        // Rounds of one length show what a round takes with hardly anything new.
-        if took < SHORT_ROUND || took.abs_diff(before) < took / 20 {
+        if took < SHORT_ROUND || (before..LONGEST_IDLE_ROUND).contains(&took) {
             return Ok(conversion);
         }
         ensure!(
@@ -248,7 +249,7 @@ mod tests {
             catch_up(|| Ok(rounds.next().unwrap())).ok()
         };
         assert_eq!(last_round(&[3_600, 400, 45, 5]), Some(45));
-        assert_eq!(last_round(&[3_600, 101, 102, 100]), Some(102));
+        assert_eq!(last_round(&[3_600, 3_500, 100, 110, 100]), Some(110));
         assert_eq!(last_round(&[3_600, 3_900]), None);
     }
 }
