@@ -17,11 +17,17 @@ pub(super) struct Lookout {
     look_at: Duration,
     /// From when another start may follow one that has waited for the archive in vain.
     retry_at: Option<Duration>,
+    /// Whether the last call has read the archive.
+    has_just_read: bool,
 }
 
 impl Lookout {
     /// Whether a new start might get further than this validator has.
     pub fn is_worth_a_start(&mut self, shared: &Shared, stands_still: bool, now: Duration) -> bool {
+        // A read that took so long has hung, and may have outlasted the outage.
+        if std::mem::take(&mut self.has_just_read) && self.look_at <= now + INTERVAL / 2 {
+            self.retry_at = Some(now);
+        }
         let has_missed = shared.has_missed_archive.load(Relaxed);
         let is_due = match has_missed {
             true => stands_still || self.retry_at.is_none(),
@@ -34,6 +40,7 @@ impl Lookout {
         if !has_missed {
             return is_in_reach(archive);
         }
+        self.has_just_read = true;
         let is_well = is_in_reach(archive) && read_newest_objects(archive).is_ok();
         let retry_at = self.retry_at.get_or_insert(now + REST_AFTER_FAILURE);
         if !is_well {

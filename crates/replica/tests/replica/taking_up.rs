@@ -145,7 +145,7 @@ fn a3_a_start_that_has_waited_in_vain_is_repeated_once_the_archive_reads_and_els
             rig.is_restartable
         })
     };
-    for fails_reads in [true, false] {
+    for (fails_reads, hangs) in [(true, false), (false, true), (false, false)] {
         let mut rig = Rig::aged(&history);
         rig.replica.keeper.on_archive_passed_over();
         assert_eq!(seconds_to_restart(&mut rig), Some(19));
@@ -157,7 +157,11 @@ fn a3_a_start_that_has_waited_in_vain_is_repeated_once_the_archive_reads_and_els
             assert_eq!(seconds_to_restart(&mut rig), None);
             crate::archives::harm(&rig, "/seals/", false);
         }
+        if hangs {
+            rig.repairer.step(rig.now).unwrap();
+            rig.now += std::time::Duration::from_secs(15);
+        }
         let seconds = seconds_to_restart(&mut rig).expect("it never looks again");
-        assert!(if fails_reads { seconds <= 10 } else { seconds >= 299 }, "{seconds}");
+        assert!(if fails_reads || hangs { seconds <= 10 } else { seconds >= 299 }, "{seconds}");
     }
 }
