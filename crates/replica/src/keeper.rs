@@ -50,8 +50,8 @@ impl Keeper {
         self.shared.has_missed_archive.store(false, Relaxed);
     }
 
-    /// Says how many other members are connected. No long replay begins unless they are a quorum (W17).
-    pub fn set_connected_members(&self, count: usize) {
+    /// Says how many other members vote. No long replay begins unless they are a quorum (W17).
+    pub fn set_voting_peers(&self, count: usize) {
         let quorum = self.shared.epochs.read().newest().quorum();
         self.shared.is_needed_for_quorum.store(count < quorum, Relaxed);
     }

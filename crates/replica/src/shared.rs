@@ -66,7 +66,7 @@ pub(crate) struct Shared {
     pub has_passed_over_archive: AtomicBool,
     /// The same, but it has waited, and in vain.
     pub has_missed_archive: AtomicBool,
-    /// The members that are connected make no quorum without this one.
+    /// The members that vote make no quorum without this one.
     pub is_needed_for_quorum: AtomicBool,
     /// A join has long come no closer to its end.
     pub is_join_outpaced: AtomicBool,

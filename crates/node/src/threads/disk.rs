@@ -118,10 +118,9 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, evidence, .. } = parts;
     loop {
         let has_more = keeper.step()?;
-        let (seat, links) = (parts.seat(), parts.links.statistics());
-        let members =
-            links.filter(|(peer, it)| it.is_connected() && seat.committee.contains(*peer));
-        keeper.set_connected_members(members.count());
+        let voters = parts.queries.progress.borrow().status.voting_peers.clone();
+        let links = parts.links.statistics().filter(|(_, link)| link.is_connected());
+        keeper.set_voting_peers(links.filter(|(peer, _)| voters.contains(*peer)).count());
         if parts.queries.is_caught_up() {
             keeper.on_caught_up();
         }

@@ -57,9 +57,9 @@ fn w17_a_long_replay_takes_a_longer_turn_and_waits_for_a_quorum_of_the_others() 
     spoil_all_state(&mut rig);
     let nobody = Rig::at(&history, 0);
     assert!((0..30).all(|_| rig.supply(&nobody) && !rig.is_restartable));
-    rig.replica.keeper.set_connected_members(2);
+    rig.replica.keeper.set_voting_peers(2);
     assert_eq!(seconds_to_restart(&mut rig), None);
-    rig.replica.keeper.set_connected_members(3);
+    rig.replica.keeper.set_voting_peers(3);
     assert!(seconds_to_restart(&mut rig).is_some());
 }
 
