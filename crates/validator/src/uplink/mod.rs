@@ -187,10 +187,12 @@ impl Uplink {
             let latest = self.probes.back().map_or(self.closed_until, |open| open.0);
             let sent_at = now.max(latest + Duration::from_micros(1));
             self.probes.push_back((sent_at, std::mem::take(&mut self.round)));
-            actions.push(Action::send(
-                Recipients::All,
-                Message::Uplink(UplinkMessage::Probe(sent_at)),
-            ));
+            let probe = Message::Uplink(UplinkMessage::Probe(sent_at));
+            // A lone member has only its guest to echo it.
+            actions.extend(
+                (peer.as_usize() >= self.members).then(|| Action::send_to(peer, probe.clone())),
+            );
+            actions.push(Action::send(Recipients::All, probe));
         }
     }
 }

@@ -18,7 +18,7 @@ fn answer(peer: u16) -> Action {
 /// Three peers ask without end for 20 s, over one first-in, first-out link. Gives the share of the
 /// link that they got in the second half, and the longest queue in milliseconds.
 fn flood(bytes_per_s: u64, round_trip_ms: u64) -> (f64, u64) {
-    let (mut uplink, mut echoes) = (Uplink::default(), VecDeque::new());
+    let (mut uplink, mut echoes) = (Uplink::new(10), VecDeque::new());
     let (mut busy_until_us, mut longest_queue_us, mut sent_bytes) = (0, 0, 0);
     for now_us in (1_000..20_000_000).step_by(1_000) {
         let (now, mut actions) = (Uptime(now_us), Vec::new());
@@ -57,7 +57,7 @@ fn c4_answers_get_much_of_any_link_and_leave_only_a_short_queue_on_it() {
 
 #[test]
 fn c4_a_modest_peer_goes_first_and_nothing_is_read_for_one_whose_answers_wait() {
-    let (mut uplink, now) = (Uplink::default(), Uptime(1));
+    let (mut uplink, now) = (Uplink::new(10), Uptime(1));
     let read = |peer| Action::Read(Read::Part { peer: ValidatorIndex(peer), part: part() });
     let mut actions = vec![answer(1), answer(1), answer(1), read(1)];
     uplink.pace(now, &mut actions, 0);
@@ -79,4 +79,14 @@ fn c4_a_modest_peer_goes_first_and_nothing_is_read_for_one_whose_answers_wait() 
     ));
     uplink.pace(uplink.next_wake(), &mut actions, 2);
     assert!(matches!(actions[2..], [Action::Send { .. }, Action::Read(_), _]));
+}
+
+#[test]
+fn c4_a_lone_member_probes_the_guest_that_it_serves() {
+    let mut actions = vec![answer(1)];
+    Uplink::new(1).pace(Uptime(1), &mut actions, 0);
+    assert!(matches!(
+        actions[1],
+        Action::Send { to: Recipients::One(ValidatorIndex(1)), message: Message::Uplink(_) }
+    ));
 }

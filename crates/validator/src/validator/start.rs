@@ -62,7 +62,7 @@ impl Validator {
             slices: history::SliceRelay::new(&committee, me),
             history_server: history::Server::new(&committee, restored.carryover.drawn.clone()),
             results: results::Collector::new(committee.clone(), me, executed.height),
-            uplink: Uplink::default(),
+            uplink: Uplink::new(committee.size()),
             results_server: results::Server::new(),
             seals: seals::Collector::new(committee.clone(), me, restored.sealed.clone()),
             wholeness: history::Wholeness::new(
