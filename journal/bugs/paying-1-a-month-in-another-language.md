@@ -13,6 +13,6 @@ A word that the payee has had with a number such as 500 is a counter's, so `INV-
 
 **Still open.** `Kohi-4711` may become `Kohi-11`, and a date may be written out with a weekday. Those have the shapes of `INV-4711` and of any text with two words. To doubt them is to doubt nearly every reference, and then `--new` guards nothing.
 
-**Test.** The cases with `kohi` in `what_spreadsheets_make_of_a_reference_is_noticed`. `1-2 > INV-2` was among those that are told apart, and has the shape of `1-2 > Kohi-2`. `an_unlisted_month_before_a_far_year_is_noticed` is expected to fail.
+**Test.** The cases with `kohi` in `what_spreadsheets_make_of_a_reference_is_noticed`. `an_unlisted_month_before_a_far_year_is_noticed` is expected to fail.
 
 **Cost.** A payee that gets both `INV-27` and `2027-01` needs `--new=CODE`.

@@ -8,6 +8,6 @@
 
 **Fix.** It gets a veto under a reference that is made from its memo. The repeat is that veto's twin, and stays `PDNG`.
 
-**Test.** `FinalityTest.whatCameWithAnothersIdIsNotPaidWhenItLosesThat`.
+**Test.** `FinalityTest.whatCameWithAnothersIdIsNotPaidWhenItLosesThat`. At first one such veto kept the next `PDNG`, which `oneSuchRejectionDoesNotHoldUpTheNext` shows.
 
 **Cost.** One transfer for each such rejection, and `PDNG` while none can be made. If it had no UETR, its correction waits about 90 s, for the announcement to end.

@@ -56,11 +56,12 @@ impl Dated {
             .then(|| Self { word: word.to_ascii_lowercase(), numbers })
     }
 
-    /// No format writes `2027-01` as a word, a hyphen and a whole year, as in `BONUS-2027`.
+    /// After a month and a hyphen, a spreadsheet writes two digits. So no pair becomes `BONUS-2027` or `INV-2`.
     fn clues(&self, label: &str) -> Vec<Clue> {
         let may_be_pair = !label.contains('-')
             || self.numbers.len() > 1
-            || digit_runs(label).all(|it| it.len() <= 2);
+            || label.starts_with(|it: char| it.is_ascii_digit())
+            || digit_runs(label).all(|it| it.len() == 2);
         let pairs = self.numbers.iter().filter(|_| may_be_pair).map(|&it| Clue::OfPair(it));
         self.numbers
             .iter()

@@ -229,6 +229,17 @@ def test_a_slow_reading_moves_a_default_deadline_and_no_chosen_one(localnet: Loc
     assert not is_moved(invoice(localnet, "R", 1))
 
 
+def test_a_short_default_life_is_mostly_kept(localnet: Localnet) -> None:
+    client, stop = localnet.client(), mock.Mock(side_effect=InterruptedError)
+    for name in "ABC":
+        order = invoice(localnet, name, 1, 1.2)
+        client._lifetimes.note_default(order.deadline_us)
+        with pytest.raises(InterruptedError):
+            Outbox(client, localnet.folder / "outbox").submit(order, stop)
+        assert stop.call_args.args[0].order.deadline_us >= order.deadline_us - 300_000
+        time.sleep(0.4)
+
+
 def test_a_near_cut_off_is_not_rounded_up(localnet: Localnet) -> None:
     client, stop = localnet.client(), mock.Mock(side_effect=InterruptedError)
     cut_off_us = client.now_us() // 10**6 * 10**6 + 1_900_000

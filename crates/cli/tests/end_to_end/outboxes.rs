@@ -186,6 +186,21 @@ fn a_providers_pass_does_not_make_the_reference_the_providers() {
 }
 
 #[tokio::test]
+async fn a_short_life_that_is_no_cut_off_is_mostly_kept() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let client = folder.client();
+    let outbox = Outbox::new(client.clone(), folder.path("outbox"));
+    for name in ["A", "B", "C"] {
+        let (mut order, now) = (order(&folder, &client, name, 1).await, client.now().await);
+        order.deadline = client.deadline_in(Duration::from_millis(1200)).await;
+        let stored = outbox.store(&order).await.unwrap().into_transfer();
+        assert!(stored.deadline() >= now + Duration::from_millis(899));
+        tokio::time::sleep(Duration::from_millis(400)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_cut_off_in_one_second_is_not_rounded_up() {
     let folder = Folder::new();
     let _network = folder.localnet(1);

@@ -73,6 +73,7 @@ final class Twins {
       }
       var candidates = new ArrayList<>(candidates(copy, Entry.of(unsigned, currency, true)));
       candidates.removeIf(it -> isTaken && List.of(reference, copy.reference()).contains(it.reference()));
+      candidates.removeIf(it -> isTaken && it.sum().equals(Entry.VETO));
       objectionTo(copy, candidates).ifPresent(Twins::cancel);
       return unsigned;
     } catch (IOException error) {

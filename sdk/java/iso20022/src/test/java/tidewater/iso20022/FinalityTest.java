@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,16 @@ class FinalityTest extends GatewayFixture {
     }
     assertEquals(List.of("ACSC NARR"), run("17.05", List.of(inDollars().replace("INV-42", "C"))));
     assertEquals(3 * 25_00, dollars());
+  }
+
+  @Test
+  void oneSuchRejectionDoesNotHoldUpTheNext() throws Exception {
+    var statuses = new ArrayList<String>();
+    for (String day : List.of("01", "02", "03")) {
+      String date = "<IntrBkSttlmDt>2020-01-" + day + "</IntrBkSttlmDt><ChrgBr>";
+      statuses.addAll(run("17.05", List.of(withIds("RENT", "<TxId>1</TxId>").replace("<ChrgBr>", date))));
+    }
+    assertEquals(List.of("ACSC NARR", "RJCT AM05", "RJCT AM05"), statuses);
   }
 
   /** As after an accepted loss. */
