@@ -4,7 +4,7 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 ## Recovering and upgrading
 
-- If b1e7e849 has upgraded an early network on which a member moved during an amendment that then lapsed, a replay gives other checkpoints.
+- A member that catches up from genesis, without joining, may stop as forked on a history like that of recovery-9.
 - A refilled member of version 1 converts to very long lists of checkpoints.
 - A member that leaves erases its key before any archive has the handover. If over f leave and that handover is lost, only their backups make a quorum.
 

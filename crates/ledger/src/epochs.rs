@@ -23,6 +23,11 @@ impl Ledger {
         tentative.map_or(&self.governance, |block| &block.governance_before)
     }
 
+    /// See [`Governance::void_early_movers_declarations`].
+    pub fn void_early_movers_declarations(&mut self) {
+        Arc::make_mut(&mut self.governance).void_early_movers_declarations();
+    }
+
     /// The handover, if the last final block is the last of its epoch.
     pub fn head_handover(&self) -> Option<Handover> {
         handover_after(&self.head, self.governance(), self.final_cuts())

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewater_history::{Caching, Checkpoint, History, Place};
 use tidewater_ledger::Ledger;
-use tidewater_protocol::{Commit, Committee, CutNumber, Epochs, Height, Verified};
+use tidewater_protocol::{Commit, Committee, CutNumber, Epoch, Epochs, Height, Verified};
 use tidewater_storage::{Error, Store, Uncommitted};
 use tidewater_validator::Restored;
 
@@ -78,6 +78,34 @@ impl Replica {
         will_run: bool,
         longest_replay_bytes: Option<u64>,
     ) -> Result<Self, Error> {
+        let attempt = |voids_early_declarations| {
+            let (store, history, founders) = (store.clone(), history.clone(), founders.clone());
+            Self::attempt(
+                store,
+                history,
+                founders,
+                opening,
+                will_run,
+                longest_replay_bytes,
+                voids_early_declarations,
+            )
+        };
+        match attempt(false) {
+            // Only its checkpoints tell which release has upgraded an early network.
+            Err(Error::Forked(_)) if founders.configuration().is_early() => attempt(true),
+            recovered => recovered,
+        }
+    }
+
+    fn attempt(
+        store: Store,
+        history: Arc<History>,
+        founders: Arc<Committee>,
+        opening: &dyn Opening,
+        will_run: bool,
+        longest_replay_bytes: Option<u64>,
+        voids_early_declarations: bool,
+    ) -> Result<Self, Error> {
         let (voting_log, voting_history) = store.open_voting_log()?;
         let mut votes = voting_history.entries;
         let voting_records = take_votes(&mut votes, store.epoch());
@@ -87,8 +115,11 @@ impl Replica {
         let prefers_peers = |from| longest.is_some_and(|it| replay::is_long(&history, from, it));
         let begin = |(checkpoints, state): (_, Option<State>)| -> Result<_, Error> {
             let genesis = || Ok(State::at_genesis(opening.ledger(&founders)?));
-            let State { ledger, tail, recent, anchor, own_past, files } =
+            let State { mut ledger, tail, recent, anchor, own_past, files } =
                 state.map_or_else(genesis, Ok::<_, Error>)?;
+            if voids_early_declarations {
+                ledger.void_early_movers_declarations();
+            }
             unless_fatal(history.table().adopt(&tail))?;
             let next_cut = CutNumber(tail.count());
             let shared = share(&store, &history, &founders, &epochs, ledger, next_cut, checkpoints);
@@ -114,6 +145,11 @@ impl Replica {
             }
         }
         let (mut shared, mut executor, mut cutter, mut anchor) = load()?;
+        if let Some(end) = early_blocks_in_the_log(&shared, &epochs).filter(|_| will_run) {
+            replay::run(&shared, &mut executor, &mut cutter, end)?;
+            drop((shared, executor, cutter));
+            (shared, executor, cutter, anchor) = load()?;
+        }
         if let Some(anchor) = &anchor {
             unless_fatal(store_if_lacking(&store, anchor))?;
         }
@@ -152,6 +188,18 @@ impl Replica {
             keeper: Keeper::new(shared, unreplayed),
         })
     }
+}
+
+/// The end of the early epochs, if they have been cut and the validator would execute them again. A
+/// start does that instead, since only it can make a second attempt.
+fn early_blocks_in_the_log(shared: &Shared, epochs: &Epochs) -> Option<Height> {
+    let mut handovers = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+    let end = handovers.find(|it| !it.configuration.is_early())?.last.height;
+    let executed = shared.executed_height();
+    let is_due = epochs.first().configuration().is_early()
+        && (executed.next()..=shared.history.table().newest()?.last_height).contains(&end)
+        && shared.store.holds_block(executed.next());
+    is_due.then_some(end)
 }
 
 fn restored_at(

@@ -44,6 +44,11 @@ fn overwrite(folder: &Path, prefix: &str) {
 #[test]
 fn the_audit_of_a_member_that_missed_the_handover_reads_the_files_on_which_it_has_run() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    // A join ends with a restart, and that would move the files which this test is about.
+    let settings = "localnet/validator-3/node.toml";
+    let text = folder.read(settings);
+    let lead = text.lines().find(|it| it.starts_with("join_lead_s")).unwrap();
+    folder.write(settings, text.replace(lead, &format!("join_lead_s = {}", u32::MAX)));
     let nodes = switch_all(&folder);
     let audit = |source: &str| folder.run(&format!("--json audit {source}"));
     let applied = |source: &str| audit(source).json(0)["applied"].as_u64().unwrap();
@@ -253,4 +258,20 @@ fn members_that_start_without_their_archives_finish_the_upgrade_once_those_are_m
     }
     renew_receipts(&folder);
     assert_carries_on(&folder);
+}
+
+/// That build's checkpoints lack the mover's declaration.
+#[test]
+fn an_early_history_with_a_move_that_b1e7e849_has_upgraded_is_rebuilt_from_genesis() {
+    let (_turn, folder) = (take_turn(6840), unpack("b1e7e849-early-move"));
+    for member in 0..4 {
+        let archives = fs::read_dir(home(&folder, member, "archive")).unwrap().flatten();
+        archives.for_each(|it| _ = fs::remove_dir_all(it.path().join("checkpoints")));
+        overwrite(&home(&folder, member, "data"), "checkpoint-");
+    }
+    let _nodes = start_all(&folder, 6840);
+    folder.run("--json receipt renew last.json").json(0);
+    folder
+        .run(&format!("--json send --from {ALICE} --to localnet/wallets/bob.key --amount 1"))
+        .json(0);
 }

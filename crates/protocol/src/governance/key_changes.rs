@@ -126,6 +126,12 @@ impl Governance {
         ready
     }
 
+    /// Replays an early epoch as b1e7e849 did. In a history that it could upgrade, that changes
+    /// only checkpoints.
+    pub fn void_early_movers_declarations(&mut self) {
+        self.voids_early_declarations = self.configuration.is_early();
+    }
+
     /// If the member is refilling, whether it has replaced a validator that was stolen or lost.
     fn refill_of(&self, member: PublicKey) -> Option<bool> {
         self.refilling.get(&self.configuration.member(member)?.link_key).copied()
@@ -134,7 +140,7 @@ impl Governance {
     /// Puts a member's pending change in force, unless an amendment has just dropped it.
     pub(super) fn make_key_change(&mut self, owner: PublicKey, now: Timestamp) {
         let Some(change) = self.key_changes.remove(&owner) else { return };
-        let is_early = self.configuration.is_early();
+        let is_early = self.configuration.is_early() && !self.voids_early_declarations;
         let mut members = self.configuration.validators.iter_mut();
         let member = members.find(|it| it.governance_key == owner).expect("only members have one");
         // A thief can say that the new keys are in place, but cannot say that they have the history.

@@ -40,6 +40,10 @@ pub struct Governance {
     /// The [`fingerprints`] of all keys that any epoch has had.
     #[serde(skip)]
     pub(super) used_keys: BTreeSet<Digest>,
+    /// See [`Self::void_early_movers_declarations`]. It is no part of the state.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub(super) voids_early_declarations: bool,
     /// It is there if the configuration codes history, and otherwise takes no bytes.
     #[borsh(serialize_with = "write_if_any")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -76,6 +80,7 @@ impl BorshDeserialize for Governance {
             used_keys: read(reader)?,
             coding: None,
             called_at: None,
+            voids_early_declarations: false,
         };
         let coding = rest.configuration.codes_history().then(|| read(reader)).transpose()?;
         let called_at = rest.has_call().then(|| read(reader)).transpose()?;
@@ -120,6 +125,7 @@ impl Governance {
             previous: committee.genesis_hash(),
             amendment: None,
             called_at: None,
+            voids_early_declarations: false,
             key_changes: BTreeMap::new(),
             key_change_counts: BTreeMap::new(),
             keys_changed_at: None,
