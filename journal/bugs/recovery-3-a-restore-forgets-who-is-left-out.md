@@ -8,7 +8,7 @@
 
 **Fix.** The signer is never restored, so it keeps them too, in `signer.left-out`. It takes them only while its mark is lost or blank, and tells them until the mark leaves that epoch. Each start asks.
 
-**What remains.** A start does not wait for a signer that is away. A member that is restored just then counts as one of the f until its next start.
+**What remains.** A start does not wait for a signer that is away: [rescue-3](rescue-3-a-restored-member-starts-before-its-signer.md).
 
 **Test.** `h11_a_member_that_is_restored_from_before_the_loss_still_leaves_the_other_out`.
 

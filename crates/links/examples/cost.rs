@@ -121,6 +121,7 @@ fn configs() -> Vec<Config> {
         network: [0; 32],
         roster: Roster {
             left_out: Default::default(),
+            halts_at: None,
             epochs: epochs.clone(),
             me: ValidatorIndex(index.into()),
             secret_key: [index; 32],

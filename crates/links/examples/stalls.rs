@@ -104,6 +104,7 @@ fn config(me: u8, hosts: &[String; 2]) -> Config {
         network: [0; 32],
         roster: Roster {
             left_out: Default::default(),
+            halts_at: None,
             epochs: Epochs::new(tidewater_testkit::TestNetwork::new(SIZE.into()).committee),
             me: ValidatorIndex(me.into()),
             secret_key: [me; 32],

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::time::Duration;
 
-use tidewater_protocol::{Epochs, SignerSet, ValidatorIndex};
+use tidewater_protocol::{Digest, Epochs, SignerSet, ValidatorIndex};
 
 /// Everything that [`Links::start`](crate::Links::start) needs.
 pub struct Config {
@@ -37,6 +37,8 @@ pub struct Roster {
     /// The members that this epoch goes on without, who may hold a handover that has been undone.
     /// While there are any, handovers are taken only from the other members' addresses (H11).
     pub left_out: SignerSet,
+    /// The hash of a handover still to come, whose epoch leaves members out. None is taken beyond it.
+    pub halts_at: Option<Digest>,
     /// The bounds of each lane, in the order of `Lane::ALL`. They apply to peers that stay too, apart
     /// from the largest frame.
     pub limits: [LaneLimits; 3],

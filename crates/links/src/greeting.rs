@@ -163,8 +163,11 @@ impl Greeter {
     }
 
     /// A handover that has been undone still verifies, and a caller does not say who it is (H11).
-    fn takes_handovers_from(&self, dialled: Option<&str>) -> bool {
+    fn takes_handover_after(&self, known: &Epochs, dialled: Option<&str>) -> bool {
         let table = self.table.read();
+        if table.halts_at.is_some_and(|it| known.includes(it)) {
+            return false;
+        }
         let is_at = |peer: &Peer| {
             peer.former_addresses.iter().chain([&peer.address]).any(|it| Some(&**it) == dialled)
         };
@@ -186,14 +189,11 @@ impl Greeter {
             socket.write_all(&bytes).await?;
             sleep(SENDING_RATE.time_for(bytes.len() as u64)).await;
         }
-        if !self.takes_handovers_from(dialled) {
-            return Ok(());
-        }
         // Short of the pin, each greeting has a chain of its own, so a forged one keeps no other out.
         let known = self.epochs.lock().clone();
         let mut apart = (!self.leads_to_pin(&known)).then(|| Mutex::new(known));
         for epoch in (ours.0..theirs.0).map(|before| Epoch(before).next()) {
-            self.receive(&mut socket, epoch, apart.as_ref()).await?;
+            self.receive(&mut socket, dialled, epoch, apart.as_ref()).await?;
             if let Some(pinned) = apart.take_if(|it| self.leads_to_pin(it.get_mut())) {
                 self.adopt(pinned.into_inner());
             }
@@ -205,6 +205,7 @@ impl Greeter {
     async fn receive(
         &self,
         socket: &mut TcpStream,
+        dialled: Option<&str>,
         epoch: Epoch,
         apart: Option<&Mutex<Epochs>>,
     ) -> io::Result<()> {
@@ -217,6 +218,9 @@ impl Greeter {
         }
         // Another greeting may have brought it meanwhile.
         if epoch > epochs.newest().epoch() {
+            if !self.takes_handover_after(&epochs, dialled) {
+                return Err(io::Error::other("the handover may be one that was undone"));
+            }
             let handover: CertifiedHandover = codec::decode(&bytes).map_err(io::Error::other)?;
             // Its signatures do not name the handover before it, which may be one that was lost.
             let newest = epochs.handovers_after(Epoch(0)).last();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tidewater_protocol::{Epoch, Lane, SignerSet, ValidatorIndex};
+use tidewater_protocol::{Digest, Epoch, Lane, SignerSet, ValidatorIndex};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
@@ -24,6 +24,7 @@ pub(crate) struct Table {
     pub(crate) acceptor: Arc<Acceptor>,
     pub(crate) quorum: usize,
     pub(crate) left_out: SignerSet,
+    pub(crate) halts_at: Option<Digest>,
     pub(crate) own: Peer,
     pub(crate) secret_key: [u8; 32],
     /// By index. Our own place is empty.
@@ -142,6 +143,7 @@ impl TableMaker {
             acceptor,
             quorum,
             left_out: roster.left_out.clone(),
+            halts_at: roster.halts_at,
             own: own.clone(),
             secret_key,
             entries,

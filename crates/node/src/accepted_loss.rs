@@ -6,7 +6,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
-use tidewater_protocol::{Digest, SignerSet};
+use tidewater_protocol::{Digest, Epochs, SignerSet};
 use tidewater_signer::{LeftOut, Reply, Request};
 use tidewater_storage::disk::{Caching, Objects, create_folder};
 
@@ -24,10 +24,13 @@ pub(crate) struct AcceptedLoss {
     handover: Digest,
     /// The members that the network goes on without. They may hold the abandoned blocks.
     pub(crate) left_out: SignerSet,
+    /// A random number, if blocks were dropped. A folder that lacks it may still hold them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) drop_id: Option<u32>,
 }
 
 impl AcceptedLoss {
-    pub(crate) fn new(seat: &Seat, without: &[String]) -> Result<Self, NodeError> {
+    pub(crate) fn new(seat: &Seat, without: &[String], drops: bool) -> Result<Self, NodeError> {
         let (committee, refuse) = (&seat.committee, NodeError::CannotGoWithout);
         let find = |name: &String| {
             let mut members = committee.members().zip(&committee.configuration().validators);
@@ -38,7 +41,7 @@ impl AcceptedLoss {
         if committee.size() - left_out.len() < committee.quorum() {
             return Err(refuse(format!("a quorum of {} members must be left", committee.quorum())));
         }
-        Ok(Self { handover: seat.handover_hash(), left_out })
+        Ok(Self { handover: seat.handover_hash(), left_out, drop_id: drops.then(rand::random) })
     }
 
     pub(crate) fn read(data: &Path) -> Result<Option<Self>, FileError> {
@@ -55,33 +58,48 @@ impl AcceptedLoss {
         Ok(self.write(&config.data)?)
     }
 
-    /// Gives a folder that is being rebuilt the archive's copy. An archive that is down stops no start.
+    /// Gives a folder that is rebuilt or restored the archive's copy. An archive that is down stops no start.
     pub(crate) fn take_up(
         config: &NodeConfig,
         identity: &Identity,
         archive: &dyn Objects,
+        is_rebuild: bool,
     ) -> Result<Option<Self>, NodeError> {
         let read = archive.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed);
         let copy = read.ok().and_then(|it| serde_json::from_slice::<(Digest, Self)>(&it).ok());
         let own = copy.filter(|(checksum, loss)| *checksum == loss.checksum(identity));
-        Ok(own.map(|(_, loss)| loss.write(&config.data).map(|()| loss)).transpose()?)
+        let own =
+            own.map(|(_, loss)| Self { drop_id: loss.drop_id.filter(|_| is_rebuild), ..loss });
+        Ok(own.map(|loss| loss.write(&config.data).map(|()| loss)).transpose()?)
     }
 
     /// The validator may be restored from before the loss. Its signer never is.
     pub(crate) fn entrust(&self, custody: &Custody, seat: &Seat) -> Result<(), NodeError> {
         let (epoch, members) = (seat.committee.epoch(), self.left_out.clone());
-        let request = Request::LeaveOut(LeftOut { epoch, handover: self.handover, members });
+        let request = Request::LeaveOut(LeftOut {
+            epoch,
+            handover: self.handover,
+            members,
+            drop_id: self.drop_id,
+        });
         custody.call(seat.committee.network(), &seat.keys, &request).map(drop)
     }
 
-    /// The signer's copy. A signer that is away stops no start.
-    pub(crate) fn recall(custody: &Custody, seat: &Seat) -> Option<Self> {
-        match custody.call(seat.committee.network(), &seat.keys, &Request::LeftOut) {
-            Ok(Reply::LeftOut(Some(it))) => {
-                Some(Self { handover: it.handover, left_out: it.members })
+    /// The signer's copy.
+    pub(crate) fn recall(custody: &Custody, seat: &Seat) -> Result<Option<Self>, NodeError> {
+        Ok(match custody.call(seat.committee.network(), &seat.keys, &Request::LeftOut)? {
+            Reply::LeftOut(Some(LeftOut { handover, members, drop_id, .. })) => {
+                Some(Self { handover, left_out: members, drop_id })
             }
             _ => None,
-        }
+        })
+    }
+
+    /// Its handover, if it leaves members out and `epochs` have yet to reach that.
+    pub(crate) fn handover_beyond(&self, epochs: &Epochs) -> Option<Digest> {
+        let is_reached =
+            epochs.includes(self.handover) || self.handover == epochs.first().genesis_hash();
+        (!self.left_out.is_empty() && !is_reached).then_some(self.handover)
     }
 
     fn checksum(&self, identity: &Identity) -> Digest {

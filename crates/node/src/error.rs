@@ -124,6 +124,12 @@ pub enum NodeError {
          folder aside, and run this again, so that it goes by the archive"
     )]
     CutWithoutCommit(Height),
+    /// The folder was restored, and could make every member wait for blocks that nobody has.
+    #[error(
+        "the data folder is from before `accept-loss --drop-incomplete`, and may hold what that gave up. \
+         Empty it. If the archive was restored too, move that away, and begin a new one"
+    )]
+    HoldsDroppedBlocks,
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

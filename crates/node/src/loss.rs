@@ -90,7 +90,9 @@ fn reset_mark(
         return Err(tidewater_storage::Error::Forked(seat.committee.root().height).into());
     }
     let accepted = match occasion {
-        Occasion::Loss { without, .. } => Some(AcceptedLoss::new(&seat, without)?),
+        Occasion::Loss { without, drops_incomplete } => {
+            Some(AcceptedLoss::new(&seat, without, drops_incomplete)?)
+        }
         Occasion::NewProtocol => None,
     };
     if !mark.is_blank_since(anchor) && mark.loss.is_none() {

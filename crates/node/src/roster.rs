@@ -59,6 +59,7 @@ impl Rosters {
             me: seat.me(),
             secret_key: seat.keys.link_secret().to_bytes(),
             peers,
+            halts_at: seat.later_loss,
             left_out: committee.members().filter(|&peer| seat.leaves_out(peer)).collect(),
             limits: Lane::ALL.map(|lane| Self::limits(lane, seat, sizes)),
         }

@@ -18,6 +18,8 @@ pub struct LeftOut {
     pub handover: Digest,
     /// Who is left out.
     pub members: SignerSet,
+    /// What tells the data folder that has dropped blocks for this from its backups, if it has.
+    pub drop_id: Option<u32>,
 }
 
 /// It exists only once a loss has been accepted.

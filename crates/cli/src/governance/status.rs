@@ -106,10 +106,40 @@ fn key_changes(governance: &Governance, now: Timestamp) -> impl Iterator<Item = 
                 "{lines}\nIt is ready, and waits until a quorum of the other members can stay with \
                  the whole history, and any pieces of it."
             )
-        } else if change.is_ready() {
+        } else if change.is_ready() && now < due_at && !governance.is_ready_at(change, due_at) {
+            format!(
+                "{lines}\nIt is ready, and takes effect at {} if its validator runs then.",
+                output::date(due_at)
+            )
+        } else if governance.is_ready_at(change, now) {
             format!("{lines}\nIt is ready, and takes effect at {}.", output::date(due_at))
         } else {
             format!("{lines}\nIt waits for a validator with these keys to be ready.")
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidewater_protocol::GovernanceEntry;
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn g17_a_move_whose_declaration_has_lapsed_is_not_called_ready() {
+        let network = TestNetwork::new(4);
+        let (mut state, applicant) = (Governance::new(&network.committee), network.applicant(0, 1));
+        let key = applicant.member.link_key;
+        state
+            .apply(key.into(), &network.replace_validator(&state, applicant, false), START)
+            .unwrap();
+        let ready = GovernanceEntry::Ready(state.declarations_due(key, true, u32::MAX)[0]);
+        state.apply(key.into(), &ready, START).unwrap();
+        let text =
+            |age_s| String::from_iter(key_changes(&state, START + Duration::from_secs(age_s)));
+        assert!(text(1).contains("It is ready") && text(60).contains("It waits for a validator"));
+    }
 }

@@ -113,6 +113,7 @@ pub fn configs<const N: usize>() -> [Config; N] {
             network: [7; 32],
             roster: Roster {
                 left_out: Default::default(),
+                halts_at: None,
                 epochs: Epochs::new(TestNetwork::new(N).committee),
                 me: ValidatorIndex(index),
                 secret_key: [index as u8; 32],

@@ -55,6 +55,8 @@ impl Pending {
         let name = &change.member.name;
         let obstacle = if governance.is_held_back(change) {
             "too few other members would stay with the whole history"
+        } else if !change.is_in_place {
+            "the last key change is too recent, or the new machine is down"
         } else {
             "the last key change is too recent"
         };

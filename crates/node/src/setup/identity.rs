@@ -36,6 +36,8 @@ pub(crate) struct Seat {
     pub(crate) caller: Caller,
     /// The loss that its operator has accepted in this epoch.
     pub(crate) loss: Option<AcceptedLoss>,
+    /// The handover of a later epoch in which it has left members out, as after a restore.
+    pub(crate) later_loss: Option<Digest>,
 }
 
 impl Identity {
@@ -76,14 +78,23 @@ impl Identity {
         custody: &Custody,
     ) -> Result<(), NodeError> {
         let seat = self.seat_in(Epochs::assume(self.founders.clone(), store.handovers()));
-        if let Some(loss) = AcceptedLoss::recall(custody, &seat)
+        let is_rebuild = store.votes().is_ok_and(|it| it.is_empty());
+        let recalled = AcceptedLoss::recall(custody, &seat);
+        // From version 6, the others have begun a new epoch within seconds of a loss.
+        let may_have_forgotten =
+            recalled.is_err() && !seat.committee.configuration().knows_losses();
+        if (self.loss.is_none() && is_rebuild) || (seat.loss.is_none() && may_have_forgotten) {
+            self.loss =
+                AcceptedLoss::take_up(config, self, archive, is_rebuild)?.or(self.loss.take());
+        }
+        if let Ok(Some(loss)) = recalled
             && self.loss.as_ref() != Some(&loss)
         {
+            if loss.drop_id.is_some() && loss.holds_in(&seat) && !is_rebuild {
+                return Err(NodeError::HoldsDroppedBlocks);
+            }
             loss.write(&config.data)?;
             self.loss = Some(loss);
-        }
-        if self.loss.is_none() && store.votes().is_ok_and(|it| it.is_empty()) {
-            self.loss = AcceptedLoss::take_up(config, self, archive)?;
         }
         Ok(())
     }
@@ -98,7 +109,8 @@ impl Identity {
             (ValidatorIndex(committee.size() as u16), latest)
         });
         let caller = Custody::caller(committee.network(), &keys);
-        let seat = Seat { me, caller, epochs, committee, keys, loss: None };
+        let later_loss = self.loss.as_ref().and_then(|it| it.handover_beyond(&epochs));
+        let seat = Seat { me, caller, epochs, committee, keys, loss: None, later_loss };
         Seat { loss: self.loss.clone().filter(|it| it.holds_in(&seat)), ..seat }
     }
 }

@@ -1,6 +1,7 @@
 //! Three of four members lose their newest blocks, and the fourth still has them (S11, G15, H11).
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_client::Lookup;
 use tidewater_node::{
-    Hooks, NodeError, accept_loss, accept_loss_and_drop_incomplete, accept_loss_without,
+    Hooks, Node, NodeError, SignerConfig, accept_loss, accept_loss_and_drop_incomplete,
+    accept_loss_without,
 };
 use tidewater_ordering::Message::Pong;
 use tidewater_protocol::{Now, Transfer, Uptime};
@@ -226,22 +228,89 @@ fn h11_before_version_6_a_member_stays_left_out_through_wipes_and_gives_no_void_
     }
 }
 
-#[test]
-fn h11_a_member_that_is_restored_from_before_the_loss_still_leaves_the_other_out() {
+/// Returns what puts the folder back as it is now.
+fn back_up(folder: &Path) -> impl FnOnce() + use<> {
+    let (folder, image) = (folder.to_owned(), folder.with_extension("image"));
+    assert!(Command::new("cp").arg("-a").args([&folder, &image]).status().unwrap().success());
+    move || fs::remove_dir_all(&folder).and_then(|()| fs::rename(image, folder)).unwrap()
+}
+
+fn restore_from_before_the_loss(with_archive: bool, is_signer_away: bool) {
     let (mut testnet, void) = after_a_loss(of_version_5(), 60);
-    let home = testnet.configs[1].data.parent().unwrap().to_owned();
-    let (image, mut copy) = (home.with_extension("image"), Command::new("cp"));
-    assert!(copy.arg("-a").args([&home, &image]).status().unwrap().success());
+    let config = testnet.configs[1].clone();
+    let restore = back_up(if with_archive { config.data.parent().unwrap() } else { &config.data });
     go_on_without_member_0(&mut testnet);
     pay(&testnet, 1);
     OTHERS.into_iter().for_each(|index| testnet.stop(index));
-    fs::remove_dir_all(&home).unwrap();
-    fs::rename(image, home).unwrap();
+    restore();
+    if is_signer_away {
+        let port = tidewater_testkit::claim_ports(1).unwrap().next().unwrap();
+        testnet.configs[1].signer = Some(SignerConfig::Address(format!("127.0.0.1:{port}")));
+    }
     (0..2).for_each(|index| testnet.start(index, Hooks::default()));
-    std::thread::sleep(Duration::from_secs(4));
-    assert!(!has_receipt(&testnet, 1, &void), "it has taken the abandoned blocks");
+    wait_until("they are linked", || {
+        testnet.metric(1, "tidewater_peer_up{peer=\"0\"}") == Some(1.0)
+    });
+    for _ in 0..if with_archive && is_signer_away { 50 } else { 4 } {
+        std::thread::sleep(Duration::from_secs(1));
+        assert!(!has_receipt(&testnet, 1, &void), "it has taken the abandoned blocks");
+    }
+    if is_signer_away {
+        (testnet.nodes[1], testnet.configs[1]) = (None, config);
+        testnet.start(1, Hooks::default());
+    }
     (2..4).for_each(|index| testnet.start(index, Hooks::default()));
     OTHERS.into_iter().for_each(|index| _ = pay(&testnet, index));
+}
+
+#[test]
+fn h11_a_member_that_is_restored_from_before_the_loss_still_leaves_the_other_out() {
+    restore_from_before_the_loss(true, false);
+}
+
+#[test]
+fn h11_a_restored_member_that_starts_before_its_signer_goes_by_its_archive() {
+    restore_from_before_the_loss(false, true);
+}
+
+#[test]
+fn h11_a_restored_member_leaves_the_other_out_with_neither_its_signer_nor_its_archive() {
+    tidewater_testkit::expect_failure("rescue-3", "the abandoned blocks", || {
+        restore_from_before_the_loss(true, true);
+    });
+}
+
+#[test]
+fn h11_a_member_that_is_restored_to_an_earlier_epoch_takes_no_lost_handover() {
+    let mut testnet = Testnet::running(4);
+    (0..4).for_each(|index| testnet.stop(index));
+    let home =
+        |testnet: &Testnet, index: usize| testnet.configs[index].data.parent().unwrap().to_owned();
+    let first = testnet.folder.path().join("first");
+    crate::forgetting::copy_folder(&testnet.configs[1].data, &first);
+    let hand_over = |testnet: &mut Testnet, newest, epoch| {
+        testnet.configs.iter().for_each(|it| _ = accept_loss(it, newest).unwrap());
+        testnet.start_the_rest();
+        let next = [0, 1, 2, 3].map(|index| testnet.wait_for_handover(index, epoch))[0];
+        (0..4).for_each(|index| _ = pay(testnet, index));
+        (0..4).for_each(|index| testnet.stop(index));
+        next
+    };
+    let genesis = testnet.genesis.hash();
+    let kept = hand_over(&mut testnet, genesis, 1);
+    let restore = back_up(&home(&testnet, 1));
+    hand_over(&mut testnet, kept, 2);
+    restore();
+    fs::remove_file(testnet.mark_path(1)).unwrap();
+    accept_loss_without(&testnet.configs[1], kept, &["validator-0".into()]).unwrap();
+    testnet.wipe(1);
+    fs::rename(first, &testnet.configs[1].data).unwrap();
+    (0..2).for_each(|index| testnet.start(index, Hooks::default()));
+    let has_handover =
+        |epoch: u32| testnet.configs[1].data.join(format!("handover-{epoch:010}")).exists();
+    wait_until("it has been greeted", || has_handover(1));
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(!has_handover(2), "it has taken the lost handover");
 }
 
 #[test]
@@ -424,6 +493,7 @@ fn go_on_from_a_member_that_was_catching_up(has_heard: fn(&Message) -> bool) {
     wait_until("it says why", || testnet.admin(1, "/ready").1.contains("blocks that are known to"));
 
     (0..4).for_each(|index| testnet.stop(index));
+    let restore = back_up(&testnet.configs[0].data);
     for config in &testnet.configs {
         accept_loss_and_drop_incomplete(config, genesis, &[]).unwrap();
     }
@@ -437,6 +507,10 @@ fn go_on_from_a_member_that_was_catching_up(has_heard: fn(&Message) -> bool) {
         });
         assert!(!has_receipt(&testnet, index, &void));
     }
+    testnet.stop(0);
+    restore();
+    let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
+    assert!(matches!(refusal, Some(NodeError::HoldsDroppedBlocks)), "it would spread them again");
 }
 
 #[test]

@@ -54,7 +54,7 @@ impl Governance {
     }
 
     /// Whether a change is ready in a block dated `now`.
-    pub(super) fn is_ready_at(&self, change: &PendingKeyChange, now: Timestamp) -> bool {
+    pub fn is_ready_at(&self, change: &PendingKeyChange, now: Timestamp) -> bool {
         change.is_ready() && !self.lapsing_since(change).is_some_and(|it| self.is_old(it, now))
     }
 
