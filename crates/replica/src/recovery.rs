@@ -132,18 +132,7 @@ impl Replica {
         let newest = epochs.newest().as_ref();
         let ordering = Some(newest).filter(|it| will_run || !it.configuration().is_former());
         let load = || begin(newest_state(&store, &history, newest, ordering, &prefers_peers)?);
-        for id in Doubts::load(&store, &history).lost() {
-            let checkpoints = Checkpoints::read(&store)?;
-            let way = way_to_remake(&store, &history, &checkpoints, id);
-            let Some((cut, start)) = way.filter(|_| !reads_back(&history, id)) else { continue };
-            let load = |it: Arc<_>| checkpoint::load(&history, store.options(), &it, ordering);
-            if let Ok(state) = checkpoints.at(start).map(load).transpose()
-                && (state.is_some() || opening.check()())
-            {
-                let (shared, mut executor, mut cutter, _) = begin((checkpoints, state))?;
-                replay::run(&shared, &mut executor, &mut cutter, cut.last_height)?;
-            }
-        }
+        remake_lost_state(&store, &history, opening, ordering, begin)?;
         let (mut shared, mut executor, mut cutter, mut anchor) = load()?;
         if let Some(end) = early_blocks_in_the_log(&shared, &epochs).filter(|_| will_run) {
             replay::run(&shared, &mut executor, &mut cutter, end)?;
@@ -188,6 +177,31 @@ impl Replica {
             keeper: Keeper::new(shared, unreplayed),
         })
     }
+}
+
+type Begun = (Arc<Shared>, Executor, Cutter, Option<Commit>);
+
+/// Replays up to each cut whose files of state nobody could supply (W17).
+fn remake_lost_state(
+    store: &Store,
+    history: &History,
+    opening: &dyn Opening,
+    ordering: Option<&Committee>,
+    begin: impl Fn((Checkpoints, Option<State>)) -> Result<Begun, Error>,
+) -> Result<(), Error> {
+    for id in Doubts::load(store, history).lost() {
+        let checkpoints = Checkpoints::read(store)?;
+        let way = way_to_remake(store, history, &checkpoints, id);
+        let Some((cut, start)) = way.filter(|_| !reads_back(history, id)) else { continue };
+        let load = |it: Arc<_>| checkpoint::load(history, store.options(), &it, ordering);
+        if let Ok(state) = checkpoints.at(start).map(load).transpose()
+            && (state.is_some() || opening.check()())
+        {
+            let (shared, mut executor, mut cutter, _) = begin((checkpoints, state))?;
+            replay::run(&shared, &mut executor, &mut cutter, cut.last_height)?;
+        }
+    }
+    Ok(())
 }
 
 /// The end of the early epochs, if they have been cut and the validator would execute them again. A
