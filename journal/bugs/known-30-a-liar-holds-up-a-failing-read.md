@@ -12,5 +12,6 @@
 **Hollow blocks** now take a fifth of a core at most, by the earlier timings. We ran no such flood. A charge by measured time lost on paper: on a crowded machine it would throttle an honest leader.
 
 **A statement still waits** for a validator that asks for time. Any one honest validator can finish it, and may be the only one whose archive is up. Its waits look exactly like a liar's, so giving up would fail statements that succeed today.
+That part stays open, and `test_nor_how_long_a_failing_statement_takes` is marked.
 
 **Cost.** A small read now fails if most validators fail it and the only sound ones are over their limit. The caller may repeat it. An audit reads one more page of each file of a checkpoint.

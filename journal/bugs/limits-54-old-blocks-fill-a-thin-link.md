@@ -17,5 +17,5 @@ While a peer's answers wait, nothing more is read for it, so they need no memory
 **Tests.** `c4_liars_that_ask_for_old_blocks_do_not_fill_a_thin_link`, which was marked, and those of `uplink`. The seed above passes, and the campaign's mark is gone. We did not try a real thin link.
 
 **Cost.** Where the link is the limit, answers get 34 to 67% of it, in a model with 20 to 1,000 Mbit/s and round trips of 1 to 300 ms. The longest queue there was 0.63 s.
-A window takes some round trips to grow, and starts again in each epoch. There are two new messages. An earlier release counts a probe as malformed and sends no echo, so the first member to upgrade sends only two large answers a second.
+A window takes some round trips to grow, and starts again in each epoch. There are two new messages. An earlier release counts a probe as malformed and sends no echo, so the first member to upgrade sends only two large answers a second. If it has the only copy, three others had not refilled 69 MiB after 60 s.
 One answer is never split, so a batch of 4 MiB still holds a link of 20 Mbit/s for 1.7 s.

@@ -2,7 +2,9 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use tidewater_protocol::{Height, NetworkId};
 
@@ -16,6 +18,9 @@ const BAD_SECTOR: &[Errno] = &[
     #[cfg(target_os = "linux")]
     Errno::UCLEAN,
 ];
+
+/// How often the log says that no file can be opened. Every writer keeps trying meanwhile.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A storage failure. The first three can be recovered from; see [`Error::is_fatal`].
 #[derive(Debug, thiserror::Error)]
@@ -130,7 +135,12 @@ impl Error {
     /// Sorts a failure to write: a lack of space or of open files passes, anything else does not.
     pub fn writing(operation: &'static str, file: &str, source: io::Error) -> Self {
         if matches!(Errno::from_io_error(&source), Some(Errno::MFILE | Errno::NFILE)) {
-            tracing::warn!(error = %source, "cannot {operation} {file}, so the disk counts as full");
+            static WARNED_AT: Mutex<Option<Instant>> = Mutex::new(None);
+            let mut warned_at = WARNED_AT.lock();
+            if warned_at.is_none_or(|it| it.elapsed() >= WARNING_INTERVAL) {
+                *warned_at = Some(Instant::now());
+                tracing::warn!(error = %source, "cannot {operation} {file}, so the disk counts as full");
+            }
             return Self::Full;
         }
         match source.kind() {

@@ -26,6 +26,8 @@ const LONGEST_QUEUE: Duration = Duration::from_millis(150);
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(350);
 /// After this long a probe counts as lost, a round that is not full is forgotten, and a rest is over.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// Further answers to one peer are dropped. Its reads make far fewer, but a refusal needs no read.
+const LONGEST_LINE: usize = 64;
 /// For how long a peer that has guessed at a probe is not believed.
 const GUESSERS_BAN: Duration = Duration::from_secs(10);
 
@@ -71,6 +73,8 @@ pub(crate) struct Uplink {
     ignored_until: BTreeMap<ValidatorIndex, Uptime>,
     shortest_round_trips: BTreeMap<ValidatorIndex, Duration>,
     rests_until: Uptime,
+    /// A long queue may only be a longer route. A probe behind no round tells which.
+    doubts_round_trips: bool,
 }
 
 impl Uplink {
@@ -103,11 +107,16 @@ impl Uplink {
             return;
         };
         self.close_until(sent_at);
+        if round.size_bytes == 0 {
+            self.shortest_round_trips = [(peer, now.since(sent_at).min(LONGEST_ROUND_TRIP))].into();
+            return;
+        }
         let shortest = self.shortest_round_trips.entry(peer).or_insert(LONGEST_ROUND_TRIP);
         *shortest = now.since(sent_at).min(*shortest);
         let queue = now.since(sent_at) - *shortest;
         if queue > LONGEST_QUEUE {
             self.window_bytes = self.window_bytes.min(round.size_bytes / 2);
+            self.doubts_round_trips = true;
             self.rests_until = now + (2 * queue).min(PATIENCE);
         } else {
             // What the link has just shown that it carries in a round trip and a short queue.
@@ -128,8 +137,10 @@ impl Uplink {
             if let Action::Send { to: Recipients::One(peer), message } = action {
                 let line = self.lines.entry(peer).or_default();
                 line.drawn_bytes = line.drawn_bytes.max(self.drawn_bytes);
-                line.answers.push_back(message);
-                self.waiting_answers += 1;
+                if line.answers.len() < LONGEST_LINE {
+                    line.answers.push_back(message);
+                    self.waiting_answers += 1;
+                }
             }
         }
         if self.waiting_answers == 0 {
@@ -166,9 +177,12 @@ impl Uplink {
     }
 
     fn send_next(&mut self, now: Uptime, actions: &mut Vec<Action>) {
-        let waiting = self.lines.iter_mut().filter(|(_, line)| !line.answers.is_empty());
-        let (&peer, line) =
-            waiting.min_by_key(|(_, line)| line.drawn_bytes).expect("an answer waits");
+        let waiting = self.lines.iter().filter(|(_, line)| !line.answers.is_empty());
+        let (&peer, _) = waiting.min_by_key(|(_, line)| line.drawn_bytes).expect("an answer waits");
+        if self.probes.is_empty() && std::mem::take(&mut self.doubts_round_trips) {
+            self.probe(now, peer, Round::default(), actions);
+        }
+        let line = self.lines.entry(peer).or_default();
         let message = line.answers.pop_front().expect("it has one");
         let size_bytes = codec::encoded_size(&message);
         self.drawn_bytes = line.drawn_bytes;
@@ -183,17 +197,28 @@ impl Uplink {
         }
         self.round.size_bytes += size_bytes;
         if self.round.size_bytes >= self.window_bytes.max(LEAST_WINDOW_BYTES) {
-            // Its time names a probe, so no two may have the same.
-            let latest = self.probes.back().map_or(self.closed_until, |open| open.0);
-            let sent_at = now.max(latest + Duration::from_micros(1));
-            self.probes.push_back((sent_at, std::mem::take(&mut self.round)));
-            let probe = Message::Uplink(UplinkMessage::Probe(sent_at));
-            // A lone member has only its guest to echo it.
-            actions.extend(
-                (peer.as_usize() >= self.members).then(|| Action::send_to(peer, probe.clone())),
-            );
-            actions.push(Action::send(Recipients::All, probe));
+            let round = std::mem::take(&mut self.round);
+            self.probe(now, peer, round, actions);
         }
+    }
+
+    fn probe(
+        &mut self,
+        now: Uptime,
+        peer: ValidatorIndex,
+        round: Round,
+        actions: &mut Vec<Action>,
+    ) {
+        // Its time names a probe, so no two may have the same.
+        let latest = self.probes.back().map_or(self.closed_until, |open| open.0);
+        let sent_at = now.max(latest + Duration::from_micros(1));
+        self.probes.push_back((sent_at, round));
+        let probe = Message::Uplink(UplinkMessage::Probe(sent_at));
+        // A lone member has only its guest to echo it.
+        actions.extend(
+            (peer.as_usize() >= self.members).then(|| Action::send_to(peer, probe.clone())),
+        );
+        actions.push(Action::send(Recipients::All, probe));
     }
 }
 

@@ -16,8 +16,9 @@ fn answer(peer: u16) -> Action {
 }
 
 /// Three peers ask without end for 20 s, over one first-in, first-out link. Gives the share of the
-/// link that they got in the second half, and the longest queue in milliseconds.
-fn flood(bytes_per_s: u64, round_trip_ms: u64) -> (f64, u64) {
+/// link that they got in the second half, and the longest queue in milliseconds. The round trip
+/// changes after a second.
+fn flood(bytes_per_s: u64, round_trips_ms: [u64; 2]) -> (f64, u64) {
     let (mut uplink, mut echoes) = (Uplink::new(10), VecDeque::new());
     let (mut busy_until_us, mut longest_queue_us, mut sent_bytes) = (0, 0, 0);
     for now_us in (1_000..20_000_000).step_by(1_000) {
@@ -31,7 +32,10 @@ fn flood(bytes_per_s: u64, round_trip_ms: u64) -> (f64, u64) {
             busy_until_us = now_us.max(busy_until_us);
             if let Action::Send { message: Message::Uplink(UplinkMessage::Probe(at)), .. } = action
             {
-                echoes.push_back((busy_until_us + 1_000 * round_trip_ms, at));
+                echoes.push_back((
+                    busy_until_us + 1_000 * round_trips_ms[usize::from(now_us > 1_000_000)],
+                    at,
+                ));
             } else {
                 busy_until_us += ANSWER_BYTES as u64 * 1_000_000 / bytes_per_s;
                 sent_bytes += ANSWER_BYTES * usize::from(now_us > 10_000_000);
@@ -46,7 +50,7 @@ fn flood(bytes_per_s: u64, round_trip_ms: u64) -> (f64, u64) {
 fn c4_answers_get_much_of_any_link_and_leave_only_a_short_queue_on_it() {
     for bytes_per_s in [2_500_000, 12_000_000, 125_000_000] {
         for round_trip_ms in [1, 60, 300] {
-            let (share, queue_ms) = flood(bytes_per_s, round_trip_ms);
+            let (share, queue_ms) = flood(bytes_per_s, [round_trip_ms; 2]);
             assert!(
                 share > 0.25 && queue_ms < 900,
                 "{bytes_per_s} B/s, {round_trip_ms} ms: {share}, {queue_ms} ms"
@@ -89,4 +93,19 @@ fn c4_a_lone_member_probes_the_guest_that_it_serves() {
         actions[1],
         Action::Send { to: Recipients::One(ValidatorIndex(1)), message: Message::Uplink(_) }
     ));
+}
+
+#[test]
+fn c4_a_route_that_has_become_longer_is_no_queue() {
+    let (share, _) = flood(12_000_000, [1, 250]);
+    assert!(share > 0.25, "{share}");
+}
+
+#[test]
+fn c4_refusals_do_not_pile_up_behind_a_full_window() {
+    let (mut uplink, mut actions) = (Uplink::new(10), vec![answer(1), answer(1)]);
+    let refusal = |_| Action::send_to(ValidatorIndex(1), HistoryMessage::Part(part(), None));
+    actions.extend((0..1_000).map(refusal));
+    uplink.pace(Uptime(1), &mut actions, 0);
+    assert_eq!(uplink.waiting_answers, LONGEST_LINE - 2);
 }

@@ -56,8 +56,8 @@ pub fn examples() -> Vec<Vec<u8>> {
 
 pub fn run(input: &[u8]) -> bool {
     let Ok((layout, files)) = codec::decode::<Checkpoint>(input) else { return false };
-    // An auditor refuses these before it loads them.
-    if layout.least_bytes() > input.len() as u64 {
+    // No input has files of that size, so an auditor would refuse it before loading.
+    if layout.least_bytes() > 1 << 16 {
         return false;
     }
     let Ok(ledger) = load(&layout, &files) else { return false };
