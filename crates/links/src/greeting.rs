@@ -117,9 +117,9 @@ impl Greeter {
         };
         let ahead = peers(|peer, ours| peer.epoch() > Some(ours));
         let mut chosen = ahead.sample(random, AHEAD_AT_ONCE);
-        let behind_or_absent =
-            peers(|peer, ours| !peer.is_connected() || peer.epoch().is_some_and(|it| it < ours));
-        chosen.extend(behind_or_absent.choose(random));
+        // A peer that is connected may say nothing, as a guest does in a former version.
+        let behind_or_unknown = peers(|peer, ours| peer.epoch().is_none_or(|it| it < ours));
+        chosen.extend(behind_or_unknown.choose(random));
         let is_alone = peers(|peer, _| peer.is_connected()).next().is_none();
         let seed = seeds.iter().filter(|_| is_alone).choose(random);
         let mut addresses = Vec::from_iter(seed.map(|it| (Owner::Seed(it.clone()), it.clone())));

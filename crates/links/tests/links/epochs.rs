@@ -178,3 +178,12 @@ fn a_forged_handover_is_not_believed() {
     assert_eq!([greet(forged), greet(genuine)], [Epoch(0); 2]);
     wait_for_epoch(&member, 1);
 }
+
+#[test]
+fn h9_a_peer_that_is_connected_and_silent_is_told_of_a_handover() {
+    let configs = configs::<2>();
+    let ahead = Roster { epochs: epochs(2, 1), ..configs[0].roster.clone() };
+    let members = connect(configs);
+    members[0].links.set_roster(ahead).unwrap();
+    wait_for_epoch(&members[1], 1);
+}
