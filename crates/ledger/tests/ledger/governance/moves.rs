@@ -141,7 +141,7 @@ fn g13_of_two_members_one_can_move_at_a_time_and_a_lone_member_cannot() {
 fn g13_liars_cannot_keep_a_thief_in_his_seat() {
     let mut it = Council::of(10);
     (0..2).for_each(|liar| it.start_move(liar, 1, false));
-    it.wait(KEY_CHANGE_INTERVAL_MS);
+    assert_eq!(it.generations_later()[..2], [1, 1]);
     (0..2).for_each(|liar| it.start_move(liar, 2, false));
     it.start_move(2, 1, false);
     assert_eq!(it.generations_later()[..3], [2, 2, 1]);
