@@ -13,4 +13,4 @@ It rewrites the segments, so no format changes. It stores a new ending, and empt
 
 **Tests.** `s11_the_members_can_give_up_certificates_whose_blocks_nobody_has` and `s11_the_members_can_give_up_blocks_whose_batches_nobody_has`. With the option, the drill kept every sampled payment in both forms.
 
-**Cost.** A commit that came by catch-up has one proof for many blocks, so its complete first blocks go with it. If a cut lies among those, the command refuses, and the member goes by its archive.
+**Cost.** A commit that came by catch-up has one proof for many blocks, so its complete first blocks go with it: [rescue-1](rescue-1-held-blocks-go-with-their-commit.md). If a cut lies among those, the command refuses, and the member goes by its archive.

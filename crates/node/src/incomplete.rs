@@ -14,10 +14,13 @@ use crate::NodeError;
 
 /// Drops every commit from the first that is not all here, and the votes that prove any such block.
 /// `root` is the last block of the epoch before. Returns the last that is left.
+///
+/// A commit has one proof, so its first blocks cannot stay without the rest. Their payments go only `even_held`.
 pub(crate) fn drop_incomplete(
     store: &Store,
     table: &Table,
     root: BlockRef,
+    even_held: bool,
 ) -> Result<Height, NodeError> {
     let cut = table.newest().map(|it| (it.last_height, it.last_block));
     let first = cut.filter(|it| it.0 > root.height).unwrap_or((root.height, root.digest));
@@ -33,6 +36,11 @@ pub(crate) fn drop_incomplete(
         }
     }
     let last = last.ok_or(NodeError::CutWithoutCommit(first.0))?;
+    let has_batches =
+        |height| matches!(store.block(Height(height)), Ok(Some(it)) if !it.batches().is_empty());
+    if !even_held && (last.0.next().0..=reached.0.0).any(has_batches) {
+        return Err(NodeError::WouldUndoHeld(last.0.next(), reached.0));
+    }
     if store.first_block_from(last.0.next()).is_some() || store.last_commit_height()? > Some(last.0)
     {
         store.drop_blocks_after(last.0)?;

@@ -34,18 +34,24 @@ pub fn accept_loss_without(
     without: &[String],
 ) -> Result<Epoch, NodeError> {
     rebuild(config)?;
-    reset_mark(config, newest, Occasion::Loss { without, drops_incomplete: false })
+    reset_mark(
+        config,
+        newest,
+        Occasion::Loss { without, drops_incomplete: false, even_held: false },
+    )
 }
 
 /// The same, but the validator also gives up the blocks that it knows of and cannot supply. This is
-/// for members that have run together since the loss, and still lack some.
+/// for members that have run together since the loss, and still lack some. Unless `even_held`, it
+/// refuses to undo payments that the validator holds.
 pub fn accept_loss_and_drop_incomplete(
     config: &NodeConfig,
     newest: Digest,
     without: &[String],
+    even_held: bool,
 ) -> Result<Epoch, NodeError> {
     rebuild(config)?;
-    reset_mark(config, newest, Occasion::Loss { without, drops_incomplete: true })
+    reset_mark(config, newest, Occasion::Loss { without, drops_incomplete: true, even_held })
 }
 
 /// For keys that are known to have signed nothing since the handover `newest`, which began a new
@@ -55,7 +61,7 @@ pub fn begin_mark(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeErro
 }
 
 enum Occasion<'a> {
-    Loss { without: &'a [String], drops_incomplete: bool },
+    Loss { without: &'a [String], drops_incomplete: bool, even_held: bool },
     NewProtocol,
 }
 
@@ -90,7 +96,7 @@ fn reset_mark(
         return Err(tidewater_storage::Error::Forked(seat.committee.root().height).into());
     }
     let accepted = match occasion {
-        Occasion::Loss { without, drops_incomplete } => {
+        Occasion::Loss { without, drops_incomplete, .. } => {
             Some(AcceptedLoss::new(&seat, without, drops_incomplete)?)
         }
         Occasion::NewProtocol => None,
@@ -103,9 +109,10 @@ fn reset_mark(
         accepted.entrust(&custody, &seat)?;
         accepted.store(config, &identity)?;
     }
-    if let Occasion::Loss { drops_incomplete: true, .. } = occasion {
+    if let Occasion::Loss { drops_incomplete: true, even_held, .. } = occasion {
         let archiving = Archiving::exhausted(&config.archive, &identity, &store)?;
-        let last = drop_incomplete(&store, archiving.history.table(), seat.committee.root())?;
+        let last =
+            drop_incomplete(&store, archiving.history.table(), seat.committee.root(), even_held)?;
         archiving.end_at(last)?;
     }
     let mark = match mark_after(Request::Status)? {

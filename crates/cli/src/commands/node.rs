@@ -6,7 +6,9 @@ use std::{io, process, thread};
 
 use clap::Args;
 use serde_json::json;
-use tidewater_node::{Date, Hooks, NodeConfig};
+use tidewater_node::{
+    Date, Hooks, NodeConfig, accept_loss_and_drop_incomplete, accept_loss_without,
+};
 use tidewater_protocol::Digest;
 
 use crate::output::{Ending, Output};
@@ -66,17 +68,20 @@ pub struct AcceptLoss {
     /// `/ready` goes on saying that blocks are lacking, and then at every member.
     #[arg(long)]
     drop_incomplete: bool,
+    /// Do so even if it undoes payments that this validator holds. Without this, the command names their blocks.
+    #[arg(long, requires = "drop_incomplete")]
+    even_held: bool,
 }
 
 impl AcceptLoss {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         let mut config = NodeConfig::read(&self.config)?;
         let _old_files = super::upgrade::before_start(&mut config)?;
-        let accept = match self.drop_incomplete {
-            true => tidewater_node::accept_loss_and_drop_incomplete,
-            false => tidewater_node::accept_loss_without,
-        };
-        let epoch = accept(&config, self.newest_handover, &self.without)?;
+        let (newest, without) = (self.newest_handover, &self.without);
+        let epoch = match self.drop_incomplete {
+            true => accept_loss_and_drop_incomplete(&config, newest, without, self.even_held),
+            false => accept_loss_without(&config, newest, without),
+        }?;
         let members =
             if self.without.is_empty() { "every member" } else { "every remaining member" };
         let text = format!(

@@ -15,7 +15,7 @@ use tidewater_node::{
 use tidewater_ordering::Message::Pong;
 use tidewater_protocol::{Now, Transfer, Uptime};
 use tidewater_storage::Error::Forked;
-use tidewater_validator::{Action, Input, Machine, Message, Status};
+use tidewater_validator::{Action, CatchUpMessage, Input, Machine, Message, Status};
 
 use crate::harness::{Testnet, wait_until};
 
@@ -428,8 +428,8 @@ fn go_on_without_a_member_that_dies(has_sent: fn(&Message) -> bool) {
         accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
     }
     OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
-    wait_until("all have reached it", || {
-        OTHERS.iter().all(|&it| testnet.metric(it, "tidewater_peer_up{peer=\"0\"}") == Some(1.0))
+    wait_until("it has answered all", || {
+        OTHERS.iter().all(|&it| testnet.admin(it, "/ready").1.contains("known to validator-0"))
     });
     // Time to sign and to store all that they would.
     std::thread::sleep(Duration::from_secs(5));
@@ -470,19 +470,23 @@ impl Machine for HearsOnly {
     }
 }
 
-/// In version 5 the epoch goes on, so what was dropped would do harm if it came back.
-fn go_on_from_a_member_that_was_catching_up(has_heard: fn(&Message) -> bool) {
-    let mut testnet = of_version_5();
-    testnet.start_the_rest();
-    let held = pay(&testnet, 0);
-    pay(&testnet, 0);
+/// All are stopped afterwards. Member 0 knows of the payment that is returned, and nobody has it.
+fn lose_the_others_during_catch_up(
+    testnet: &mut Testnet,
+    has_heard: fn(&Message) -> bool,
+) -> Transfer {
     testnet.stop(0);
-    let void = Vec::from_iter((0..5).map(|_| pay(&testnet, 1))).pop().unwrap();
+    let void = Vec::from_iter((0..5).map(|_| pay(testnet, 1))).pop().unwrap();
     let (mark, genesis) = (fs::read(testnet.mark_path(0)).unwrap(), testnet.genesis.hash());
     let machine = Box::new(move |honest, _: &_, _| Box::new(HearsOnly(honest, has_heard)) as _);
     testnet.start(0, Hooks { machine, ..Hooks::default() });
     wait_until("it has signed", || fs::read(testnet.mark_path(0)).unwrap() != mark);
-    std::thread::sleep(Duration::from_secs(1));
+    if has_heard(&Message::CatchUp(CatchUpMessage::Reply(Vec::new()))) {
+        let height = testnet.pay(1, &void).unwrap().results.statement.height.0 as f64;
+        wait_until("it has the blocks", || {
+            testnet.metric(0, "tidewater_committed_height") >= Some(height)
+        });
+    }
     for index in OTHERS {
         testnet.nodes[index] = None;
         testnet.wipe(index);
@@ -493,9 +497,20 @@ fn go_on_from_a_member_that_was_catching_up(has_heard: fn(&Message) -> bool) {
     wait_until("it says why", || testnet.admin(1, "/ready").1.contains("blocks that are known to"));
 
     (0..4).for_each(|index| testnet.stop(index));
+    void
+}
+
+/// In version 5 the epoch goes on, so what was dropped would do harm if it came back.
+fn go_on_from_a_member_that_was_catching_up(has_heard: fn(&Message) -> bool) {
+    let mut testnet = of_version_5();
+    testnet.start_the_rest();
+    let held = pay(&testnet, 0);
+    pay(&testnet, 0);
+    let (void, genesis) =
+        (lose_the_others_during_catch_up(&mut testnet, has_heard), testnet.genesis.hash());
     let restore = back_up(&testnet.configs[0].data);
     for config in &testnet.configs {
-        accept_loss_and_drop_incomplete(config, genesis, &[]).unwrap();
+        accept_loss_and_drop_incomplete(config, genesis, &[], true).unwrap();
     }
     testnet.start_the_rest();
     let paid = pay(&testnet, 1);
@@ -521,4 +536,43 @@ fn s11_the_members_can_give_up_certificates_whose_blocks_nobody_has() {
 #[test]
 fn s11_the_members_can_give_up_blocks_whose_batches_nobody_has() {
     go_on_from_a_member_that_was_catching_up(|it| !matches!(it, Message::Dissemination(_)));
+}
+
+/// Member 0 gets one payment's batch at once, and its block later, under one proof with the next's.
+#[test]
+fn s11_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit() {
+    let mut testnet = Testnet::running(4);
+    testnet.stop(0);
+    let is_batch: fn(&Message) -> bool = |it| matches!(it, Message::Dissemination(_));
+    let machine = Box::new(move |honest, _: &_, _| Box::new(HearsOnly(honest, is_batch)) as _);
+    testnet.start(0, Hooks { machine, ..Hooks::default() });
+    wait_until("all have reached it", || {
+        OTHERS.iter().all(|&it| testnet.metric(it, "tidewater_peer_up{peer=\"0\"}") == Some(1.0))
+            && (1..4).all(|it| {
+                testnet.metric(0, &format!("tidewater_peer_up{{peer=\"{it}\"}}")) == Some(1.0)
+            })
+    });
+    let held = pay(&testnet, 1);
+    wait_until("it has stored the batch", || {
+        let files = fs::read_dir(&testnet.configs[0].data).unwrap().flatten();
+        let mut files = files.filter_map(|it| fs::read(it.path()).ok());
+        files.any(|it| it.windows(64).any(|it| it == held.signature()))
+    });
+    let block = testnet.pay(1, &held).unwrap().results.statement.results.block;
+    lose_the_others_during_catch_up(&mut testnet, |it| !matches!(it, Message::Dissemination(_)));
+    let drop = |config, even_held| {
+        accept_loss_and_drop_incomplete(config, testnet.genesis.hash(), &[], even_held)
+    };
+    let refusal = drop(&testnet.configs[0], false);
+    assert!(matches!(refusal, Err(NodeError::WouldUndoHeld(..))), "{refusal:?}");
+    testnet.configs.iter().for_each(|it| _ = drop(it, true).unwrap());
+    testnet.start_the_rest();
+    (0..4).for_each(|index| _ = testnet.wait_for_handover(index, 1));
+    pay(&testnet, 0);
+    // Its batch is still in force, so it may be paid anew, in another block.
+    let found = testnet.ask(0, async |it| it.transfer(held.id()).await);
+    tidewater_testkit::expect_failure("rescue-1", "has been undone", || {
+        let stands = matches!(found, Ok(Lookup::Settled(_, it)) if it.results.statement.results.block == block);
+        assert!(stands, "it has been undone");
+    });
 }
