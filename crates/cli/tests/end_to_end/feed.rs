@@ -639,6 +639,17 @@ fn a_database_of_b1e7e849_carries_on() {
     wait_for(&connector, &["25.00", "1.00", "2.00", "3.00"]);
 }
 
+/// Bob was paid 25.00 before that build watched him.
+#[test]
+fn a_feed_that_goes_back_files_nothing_from_before_an_old_wallet_was_watched() {
+    let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
+    let (_localnet, connector) = (folder.localnet(4), Connector::start(&folder, ""));
+    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 0 });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+    pay(&folder, BOB, "3");
+    wait_for(&connector, &["1.00", "2.00", "3.00"]);
+}
+
 #[test]
 fn a_migrated_database_that_is_lost_gets_its_earlier_credits_back() {
     let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
