@@ -65,3 +65,10 @@ Our first version did not recognize its own markers, since a hold's leg leads to
 | Refuse a message that is older than the wallet | A new wallet is funded before it is used, and a repeat often has a new `CreDtTm`. |
 | Pay nothing until a setting lists the bank's wallets | Stops every first message of every bank. An operator who forgets the old wallet would list only the new one. |
 | A file beside the handovers that lists each bank's wallets, and a setting for other machines | Chosen. A changed `key` and `outbox` is safe with no further step. |
+
+**Cost.** In seconds, on four busy cores that also ran four validators. The builds ran in turn, three times.
+
+| run | 922273b3 | with announcements |
+|---|---|---|
+| one payment | 3.3, 5.7, 3.1 | 4.2, 5.4, 4.4 |
+| 3,000 payments | 7.5, 9.2, 4.6 | 10.5, 8.7, 9.8 |

@@ -11,3 +11,5 @@
 **Test.** `TimesTest.anOrderThatAStallHasOutlastedIsMadeAnew`. The gateway's tests, but for the bulk ones, also passed in one run whose process was stopped four times for 18 s.
 
 **Cost.** Under overload a run can take twice as long. Two stalls that hit one transaction still give `PDNG`.
+
+We later stopped 17 of the tests together with their validators, five times for 18 s. One failed, since returns gave up on their statement at the first timeout. They now wait as long as payments do. That has no test of its own.

@@ -16,7 +16,7 @@ const RETRY_INTERVAL: Duration = Duration::from_mins(10);
 impl Payer {
     /// [Has the ledger keep them](tidewater_client::Outbox::keep_early_rejections), and says whether nothing failed.
     pub async fn keep_early_rejections(&self) -> bool {
-        let mut is_done = true;
+        let (mut is_done, all) = (true, Vec::from_iter(self.wallets.keys().copied()));
         for (&wallet, keys) in &self.wallets {
             let signers =
                 Vec::from_iter(keys.signers.iter().map(|it| Signatory { wallet, key: it.id() }));
@@ -27,7 +27,7 @@ impl Payer {
                     .with(move |all| all.iter().try_fold(veto, |it, key| key.cosign(&it)))
                     .boxed()
             };
-            if let Err(error) = self.outbox.keep_early_rejections(&signers, sign).await {
+            if let Err(error) = self.outbox.keep_early_rejections(&signers, &all, sign).await {
                 tracing::warn!(%wallet, %error, "only the database knows some earlier rejections");
                 is_done = false;
             }

@@ -223,9 +223,7 @@ impl Header {
         let is_text = |&it: &usize| {
             it != to && Some(it) != currency && !typed.contains(&format!("\"{}\"", cell(it)))
         };
-        let mut numbers = (place + 1..cells.len()).filter(|&it| {
-            Mark::Point.read(cell(it)).or_else(|| Mark::Comma.read(cell(it))).is_some()
-        });
+        let mut numbers = (place + 1..cells.len()).filter(|&it| could_be_amount(cell(it)));
         let other =
             numbers.find(|it| (0..place).filter(is_text).any(|text| can_shift(text, it - place)));
         if let Some(other) = other.map(cell) {
@@ -258,6 +256,15 @@ impl Header {
         }
         Ok(picked)
     }
+}
+
+/// As `950`, `$950`, `950 USD` and `950,00 zł` could, but not `rent 2027`.
+fn could_be_amount(cell: &str) -> bool {
+    let number = cell.trim_matches(|it: char| !it.is_ascii_digit());
+    let word = cell.replace(|it: char| !it.is_alphabetic(), "");
+    let is_code = word.parse::<Currency>().is_ok() && cell.starts_with(number);
+    (word.is_empty() || is_code || !are_digits(number))
+        && Mark::Point.read(number).or_else(|| Mark::Comma.read(number)).is_some()
 }
 
 /// The rows that are not empty, each with the number of its first line, and as it stands in the text.

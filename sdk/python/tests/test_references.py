@@ -189,6 +189,36 @@ def test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections(version
     assert pay_file("ROW", "0.01") == 3
 
 
+def test_no_veto_is_made_of_what_has_been_paid_in_another_way(version_5):
+    def vetoes():
+        records = version_5.run("--json", "log").splitlines()
+        return sum(b"rejected before version 6".hex() in it for it in records)
+
+    alice, bob = (Payer(version_5, "command", it) for it in ("alice", "bob"))
+    new = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
+    rows = "".join(f"{new},0.01,{it}\n" for it in ("BOBS", "OLD", "UNPAID"))
+    (version_5.folder / "pay.csv").write_text(f"to,amount,reference\n{rows}")
+    words = f"pay-file pay.csv --from {alice.key} --outbox file --results out.csv"
+    assert subprocess.run([BINARY, *words.split()], cwd=version_5.folder).returncode == 5
+    path = next(version_5.folder.glob("file/*.db"))
+    with closing(sqlite3.connect(path)) as database, database:
+        database.execute("UPDATE orders SET format = NULL")
+    version_5.client().submit(file_early(alice, "OLD", TOO_MUCH, 50).signed_by(alice.wallet))
+    assert [bob.pay("BOBS", outbox="his"), alice.pay("OLD", outbox="hers")] == ["applied"] * 2
+    amend(version_5, "raise", "--raise-version", "6")
+    assert (alice.pay("NEXT", horizon_s=0), vetoes()) == ("applied", 0)
+
+    words = f"connect --api-token {'t' * 40} --listen 127.0.0.1:0 --database sqlite:{path}"
+    command = [BINARY, *words.split(), "--key", alice.key, "--key", bob.key]
+    with subprocess.Popen(command, cwd=version_5.folder) as connector:
+        began = time.monotonic()
+        while not vetoes() and time.monotonic() - began < 120 and connector.poll() is None:
+            time.sleep(0.5)
+        time.sleep(2)
+        connector.terminate()
+    assert vetoes() == 1
+
+
 def test_rejections_are_kept_from_the_handover_to_version_6_on(version_5):
     def expect(answer):
         def case(payer):
@@ -432,6 +462,32 @@ def test_a_rejection_that_a_loss_has_undone_is_not_paid(start):
     accept_loss(localnet)
     with start() as localnet:
         for_each_sdk(localnet, after)
+
+
+def test_nor_is_one_that_only_submit_has_told(start):
+    def pay(localnet):
+        keys = "--from localnet/wallets/alice.key --to localnet/wallets/bob.key"
+        signed = localnet.run(*f"send {keys} --amount 1500000 --reference R --sign-only".split())
+        return subprocess.run([BINARY, "submit", signed], cwd=localnet.folder).returncode
+
+    with start() as localnet:
+        assert pay(localnet) == 3
+        os.kill(localnet.processes[0], signal.SIGKILL)
+    accept_loss(localnet)
+    with start() as localnet:
+        fund(localnet, "localnet/wallets/alice.key")
+        with expect_failure("again-2", "it is paid"):
+            assert all(pay(localnet) != 0 for _ in range(2)), "it is paid"
+
+
+def test_nor_does_pay_file_pay_what_its_folder_has_called_rejected(localnet):
+    payer = Payer(localnet, "command", "alice")
+    undone = file_early(payer, "R", 500, -5).signed_by(payer.wallet)
+    next(payer.folder.glob("*.0")).with_suffix(".1").write_text(f"{undone}\nformat-2\n")
+    (localnet.folder / "pay.csv").write_text(f"to,amount,reference\n{payer.to},5.00,R\n")
+    words = f"pay-file pay.csv --from {payer.key} --outbox command --results out.csv"
+    assert subprocess.run([BINARY, *words.split()], cwd=localnet.folder).returncode == 1
+    assert payer.paid("R") == 0
 
 
 def test_a_horizon_does_not_hide_a_rivals_receipt_that_the_folder_has_given(localnet):

@@ -82,7 +82,8 @@ impl Approvers {
         let ending = self.keep.conclude(verdict, client, output)?;
         if let Some(outbox) = outbox.filter(|_| ending != Ending::Unknown) {
             let sign = async |veto: &_| terms::sign(veto, &[&owner.key]);
-            if let Err(error) = outbox.keep_early_rejections(&[owner.signatory()], sign).await {
+            if let Err(error) = outbox.keep_early_rejections(&[owner.signatory()], &[], sign).await
+            {
                 output::note(format_args!(
                     "Only this outbox knows some earlier rejections: {error:#}\n"
                 ));

@@ -145,6 +145,8 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
         "to,reference,memo,amount,note\n@,INV-6,orders 12,13,100.00",
         "to,reference,amount,memo\n@,Rent Jan 15, 2027,950.00,",
         "to,reference,amount,memo\n@,Rent Jan 15, 2027,\"950,00\",",
+        "to,reference,amount,memo\n@,Rent Jan 15, 2027,$950",
+        "to,reference,amount,memo\n@,Rent Jan 15, 2027,950.00 USD",
         "to,reference,amount,memo\n@,Rent January,2027,950.00",
         "to,reference,amount,memo\n@,Invoices 104.12, 104.13,80.00",
         "to,reference,amount,memo\n@,Invoices 104.12,104.13,80.00,",

@@ -312,17 +312,20 @@ impl<'a> Request<'a> {
         Ok(Some(chosen))
     }
 
-    /// The outcome of an early order in another store. Only its expiry leaves the reference free.
+    /// The outcome of an early or told order in another store. Only an early one's expiry leaves the reference free.
     async fn settled_elsewhere(&self) -> Result<Option<Stored>, OutboxError> {
         for storage in &self.outbox.heeded {
             for &wallet in &self.owners {
                 if let Some(filed) = storage.latest(wallet, self.order.reference).await?
-                    && filed.is_early
+                    && (filed.is_early || was_told(&filed))
                     && is_owner(wallet, &filed.order)
                 {
                     match self.client.lookup(&filed.order).await? {
                         Resolution::Settled(sent, receipt) => {
                             return Ok(Some(Stored::Settled(sent, receipt)));
+                        }
+                        Resolution::Expired(_) if was_told(&filed) => {
+                            return Err(OutboxError::Undone(filed.order.id()));
                         }
                         Resolution::Expired(_) => {}
                         Resolution::Pending | Resolution::Absent => {

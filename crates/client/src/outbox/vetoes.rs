@@ -6,7 +6,9 @@
 use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::{Action, HoldTerms, Leg, Order, Outcome, Reference, Signatory, Transfer};
+use tidewater_protocol::{
+    Action, HoldTerms, Leg, Order, Outcome, Reference, Rejection, Signatory, Transfer, WalletId,
+};
 
 use super::owners::{debited_by, is_owner};
 use super::{BEYOND_ANY_LIFETIME, Outbox, OutboxError};
@@ -25,10 +27,11 @@ pub(super) fn is_veto(transfer: &Transfer) -> bool {
 impl Outbox {
     /// From protocol version 6, makes the rejections that earlier releases have told outlast this outbox.
     /// `signers` are keys of one wallet, and `sign` adds their signatures to orders that move no money.
-    /// It fails if some rejection is still known only here.
+    /// `others` are the wallets that share its references. It fails if some rejection is still known only here.
     pub async fn keep_early_rejections<E: From<OutboxError>>(
         &self,
         signers: &[Signatory],
+        others: &[WalletId],
         sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
     ) -> Result<(), E> {
         let committee = self.client.network().committee();
@@ -41,7 +44,7 @@ impl Outbox {
         for storage in [&self.storage].into_iter().chain(&self.heeded) {
             let mut orders = storage.early_orders(wallet).await?;
             orders.retain(|it| is_owner(wallet, it) && debited_by(it).any(|it| it == wallet));
-            let keep = |order| self.keep(order, need, signers, &sign);
+            let keep = |order| self.keep(order, need, signers, others, &sign);
             stream::iter(orders).map(Ok).try_for_each_concurrent(AT_ONCE, keep).await?;
             storage.note_early_orders_kept(wallet).await;
         }
@@ -53,18 +56,26 @@ impl Outbox {
         early: Transfer,
         need: Need,
         signers: &[Signatory],
+        others: &[WalletId],
         sign: &impl AsyncFn(&Transfer) -> Result<Transfer, E>,
     ) -> Result<(), E> {
         let (wallet, reference) = (signers[0].wallet, early.reference());
         let (client, unknown) = (&self.client, OutboxError::from(ReadError::Unconfirmed));
         let patience = client.directory().config.read_timeout;
-        if self.debits.find(wallet, reference, need, patience).await?.is_some() {
-            return Ok(());
+        // A veto beside a payment could be taken for the reference's outcome.
+        for &payer in [wallet].iter().chain(others) {
+            if self.debits.find(payer, reference, need, patience).await?.is_some() {
+                return Ok(());
+            }
         }
+        let is_unpaid = |it| matches!(it, Outcome::Rejected { reason, .. } if reason != Rejection::DuplicateReference);
         match client.lookup(&early).await.map_err(OutboxError::from)? {
-            Resolution::Settled(_, it) if it.entry().outcome != Outcome::Applied => {}
+            Resolution::Settled(_, it) if is_unpaid(it.entry().outcome) => {}
             Resolution::Settled(..) | Resolution::Expired(_) => return Ok(()),
             Resolution::Pending | Resolution::Absent => return Err(unknown.into()),
+        }
+        if self.debits.has_horizon() {
+            return Err(OutboxError::Forbidden("a horizon hides some of them".into()).into());
         }
         // It needs an account, and an issuer could hold any amount.
         let committee = client.network().committee();

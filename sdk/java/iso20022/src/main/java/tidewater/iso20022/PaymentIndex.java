@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +26,6 @@ import tidewater.ForbiddenException;
 import tidewater.LogRecord;
 import tidewater.Order;
 import tidewater.Transfer;
-import tidewater.UnavailableException;
 
 /**
  * A file in the outbox that lists what the bank's gateways have signed: in this folder before they
@@ -40,9 +38,6 @@ final class PaymentIndex implements Closeable {
   private static final String READ = "read";
   private static final String START = Instant.EPOCH.toString();
   private static final int BUFFER_BYTES = 1 << 16;
-  /** As long as the outbox waits for the same statements. */
-  private static final Duration PATIENCE = Duration.ofSeconds(45);
-  private static final long RETRY_MS = 250;
 
   /**
    * A payment, a veto or an announcement.
@@ -101,6 +96,8 @@ final class PaymentIndex implements Closeable {
   private final Map<String, String> cursors = new HashMap<>();
   private String unfinished = "";
   private Reader reader;
+  /** When the last reading that succeeded began. */
+  private long lastBeganNanos = System.nanoTime();
 
   PaymentIndex(Client client, Path folder, Wallets wallets) throws IOException {
     this.client = client;
@@ -133,27 +130,29 @@ final class PaymentIndex implements Closeable {
     }
   }
 
-  /** Adds the debits that the file lacks, and reads on. */
-  synchronized void catchUp() throws IOException, InterruptedException {
-    for (long beganNanos = System.nanoTime(); ; Thread.sleep(RETRY_MS)) {
-      try {
-        readOn();
-        catchUp(wallets.own());
-        for (Address other : wallets.others()) {
-          try {
-            catchUp(other);
-          } catch (ForbiddenException closed) {
-            throw new CancellationException("give other_wallets the key file of " + other);
-          }
-        }
-        readOn();
-        return;
-      } catch (UnavailableException error) {
-        if (System.nanoTime() - beganNanos >= PATIENCE.toNanos()) {
-          throw error;
-        }
+  /** Adds the debits that the file lacks, and reads on. Those who wait for one reading share the next. */
+  void catchUp() throws IOException, InterruptedException {
+    long askedNanos = System.nanoTime();
+    synchronized (this) {
+      if (lastBeganNanos - askedNanos <= 0) {
+        long beganNanos = System.nanoTime();
+        Reading.patiently(askedNanos, this::readLedger);
+        lastBeganNanos = beganNanos;
       }
     }
+  }
+
+  private void readLedger() throws IOException, InterruptedException {
+    readOn();
+    catchUp(wallets.own());
+    for (Address other : wallets.others()) {
+      try {
+        catchUp(other);
+      } catch (ForbiddenException closed) {
+        throw new CancellationException("give other_wallets the key file of " + other);
+      }
+    }
+    readOn();
   }
 
   @Override

@@ -73,7 +73,7 @@ final class Returns {
     try {
       bank.pairing().check();
       for (var group : all.stream().collect(Collectors.groupingBy(it -> it.amount().currency())).entrySet()) {
-        returns.read(group.getKey(), group.getValue());
+        Reading.patiently(System.nanoTime(), () -> returns.read(group.getKey(), group.getValue()));
       }
       for (Return it : all) {
         try {

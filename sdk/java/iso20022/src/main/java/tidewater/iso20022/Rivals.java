@@ -56,6 +56,7 @@ final class Rivals {
   private final Map<String, Instant> yielding = new ConcurrentHashMap<>();
   /** For invalid transactions: by reference, and by the keys of ids without terms, when the last announcement ends. */
   private Map<String, Instant> endsById;
+  private int seenCount;
   private Instant until = Instant.MIN;
   private String failure;
 
@@ -109,7 +110,8 @@ final class Rivals {
 
   /** An invalid transaction may lack any term, so its ids alone show whether a sound copy may be paid. */
   synchronized Optional<String> objectionToInvalid(Copy copy) {
-    if (endsById == null) {
+    if (endsById == null || seenCount != seen.size()) {
+      seenCount = seen.size();
       endsById = new HashMap<>();
       Instant now = bank.client().now();
       for (Seen rival : seen.values().stream().filter(it -> !it.announcement.until().isBefore(now)).toList()) {

@@ -51,6 +51,10 @@ final class Twins {
 
   /** Why the transaction must wait, if it has a twin. */
   Optional<String> objectionTo(Copy copy) throws IOException, InterruptedException {
+    if (copy.instruction().isEmpty()) {
+      // It is not announced, so nothing else shows what other runs have done meanwhile.
+      index.catchUp();
+    }
     Optional<String> twin = objectionTo(copy, candidates(copy, Optional.empty()));
     return copy.instruction().isPresent() ? twin : twin.or(() -> rivals.objectionToInvalid(copy));
   }
@@ -138,8 +142,9 @@ final class Twins {
 
   /** A rejected twin holds back only a sound transaction without a new id, which is the way to pay it after all. */
   private boolean isInTheWay(Copy copy, Entry twin, TransferId id) throws InterruptedException {
+    boolean hadNoTxId = Ids.in(twin.memo()).filter(it -> !it.hasTransaction()).isPresent();
     boolean hasNewId =
-        copy.transaction().has("PmtId/UETR") || (copy.ids().hasTransaction() && !bothHaveTxIds(copy, twin));
+        copy.transaction().has("PmtId/UETR") || (copy.ids().hasTransaction() && hadNoTxId);
     boolean heedsRejections = (!hasNewId || twin.reference().equals(copy.reference())) && copy.instruction().isPresent();
     try {
       Optional<LogRecord> ended = bank.client().lookup(id);

@@ -239,6 +239,22 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
+  void norOneOfWhatARivalHasPaidSinceItsRunBegan() throws Exception {
+    Runnable rival = () -> assertDoesNotThrow(() -> assertAll("ACSC NARR", "17.05\noutbox = rival", List.of(another())));
+    var transactions = List.of(withIds("A", uetr()), transaction(""));
+    assertEquals(List.of("ACSC", "PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", transactions));
+  }
+
+  @Test
+  void anOlderVetoHoldsBackARepeatThatHasOnlyItsTxIdLeft() throws Exception {
+    changeIds("<TxId>1</TxId>" + uetr(), "<TxId>1</TxId>");
+    Instruction it = Instruction.of(parts(firsts).get(0));
+    Order veto = client.order(alice, alice.address(), cents(1)).withReference(Reference.of(it.uetr()));
+    client.submit(veto.withMemo(new Veto("AM04", new Memo("s").of(it)).memo()).signedBy(alice.signer()));
+    assertAll("PDNG NARR", "17.05\nsalt = s", repeats);
+  }
+
+  @Test
   void whatARivalHasPaidIsNotRejectedForAUetrThatWasTakenMeanwhile() throws Exception {
     String uetr = uetr();
     Runnable rival =
