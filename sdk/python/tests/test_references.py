@@ -192,7 +192,9 @@ def test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections(version
 def test_no_veto_is_made_of_what_has_been_paid_in_another_way(version_5):
     def vetoes():
         records = version_5.run("--json", "log").splitlines()
-        return sum(b"rejected before version 6".hex() in it for it in records)
+        # A try in a currency without an account is not kept.
+        kept = [it for it in records if "insufficient_funds" in it]
+        return sum(b"rejected before version 6".hex() in it for it in kept)
 
     alice, bob = (Payer(version_5, "command", it) for it in ("alice", "bob"))
     new = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
