@@ -304,6 +304,9 @@ impl Archiver {
         match task {
             Task::Chunk(id) | Task::OldChunk(id) | Task::Delete(id) if !history.shelf().has(id) => {
             }
+            // It has been coded meanwhile. Nobody would repair this copy, and seals wait for this task.
+            Task::Chunk(id) | Task::OldChunk(id) | Task::Delete(id)
+                if history.is_spare(id) && !self.is_stopping => {}
             Task::Chunk(id) | Task::OldChunk(id) => {
                 let copied = if self.is_listed(id)? { Ok(false) } else { copier.file(id) };
                 history.on_archived(id);

@@ -183,3 +183,24 @@ fn a1_a_stop_archives_a_local_copy_that_has_yet_to_be_dropped() {
     harm(&member.rig, "/pieces/", true);
     assert!(stops(&member.rig) && member.rig.archive().gives_back(chunk).unwrap());
 }
+
+#[test]
+fn a6_a_damaged_copy_that_has_become_spare_holds_up_no_seal() {
+    let history = history();
+    let mut member = Member::coded(&history, 0);
+    let (whole, chunk) = (Member::new(&history, 0, 1).rig, FileId::chunk(&member.rig.cuts()[0]));
+    let chunks = member.rig.reader().history().clone();
+    chunks.shelf().copy_from(&whole.archive().pages(chunk, Caching::Bypassed)).unwrap();
+    member.rig.disk.tamper(&chunk.name(), |bytes| bytes[9] ^= 1).unwrap();
+    // The archiver plans to copy it just before it is coded.
+    chunks.set_duty(member.rig.reader().duty(), 0);
+    member.objects().faults.lock().is_unreachable = true;
+    let archiver = Archiver::new(member.rig.archive().into(), chunks, member.rig.store.clone(), 0);
+    member.rig.archiver.insert(archiver).step(member.rig.now).unwrap_err();
+    member.objects().faults.lock().is_unreachable = false;
+    let (_, newest) = member.rig.archive().seals().unwrap().next().unwrap().unwrap();
+    harm(&member.rig, &newest, true);
+    member.rig.stays();
+    member.work(60, None);
+    assert!(member.rig.is_whole());
+}
