@@ -542,6 +542,23 @@ fn a_backup_from_before_the_upgrade_is_migrated_under_a_running_connector() {
 }
 
 #[test]
+fn a_migration_does_not_read_all_movements_for_each_idle_wallet() {
+    let (postgres, steps) =
+        (Postgres::start(), concat!(env!("CARGO_MANIFEST_DIR"), "/../connector/src/schema"));
+    let step = |name| std::fs::read_to_string(format!("{steps}/{name}.sql")).unwrap();
+    postgres.ask(&format!(
+        "; {} {} INSERT INTO feed VALUES (1, '', 9000); \
+        INSERT INTO watched SELECT n, 'w' || n FROM generate_series(1, 2000) AS n; \
+        INSERT INTO movements SELECT 16 * n + 2, 'w2000', '', '' FROM generate_series(1, 3000) AS n; ANALYZE",
+        step("1"), step("2")
+    ));
+    let count = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables WHERE relname = 'movements'";
+    let read = postgres.ask(&format!("; {} {count}", ["../postgres", "7", "8"].map(step).concat()));
+    assert!(read.lines().last().unwrap().parse::<u64>().unwrap() < 30_000, "{read}");
+    assert_eq!(postgres.ask("SELECT DISTINCT since FROM watched"), "1\n");
+}
+
+#[test]
 fn so_is_one_that_sqlite_restores() {
     let folder = Folder::new();
     let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, "--from 1"));
