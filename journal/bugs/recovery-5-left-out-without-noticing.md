@@ -7,6 +7,7 @@
 **Cause.** It counted a peer as speaking until it saw that link down. A link that is replaced within 5 s, or during a pause, is never seen down.
 
 **Fix.** A message counts for 6 s, and only on the connection on which it came.
+Our first fix noted a message when the core took it. So those that had queued during the pause passed for new, and void receipts came for 6 s more. The test caught that once, on a crowded machine. The inbox now notes each as it arrives.
 
 **Test.** `h11_a_member_that_is_left_out_notices_although_it_saw_no_link_go_down`.
 

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use tidewater_links::Links;
 use tidewater_protocol::{Committee, SignerSet, Uptime, ValidatorIndex};
-use tidewater_validator::Input;
 
 /// Time for every member that runs to connect, or to pass a handover on.
 const CONNECTING_TIME: Duration = Duration::from_secs(3);
@@ -36,13 +35,13 @@ impl Listener {
         Self { started: Instant::now(), heard: BTreeMap::new() }
     }
 
-    pub(crate) fn on_input(&mut self, now: Uptime, input: &Input) {
-        match input {
-            Input::Message { from, .. } => _ = self.heard.insert(*from, now),
-            // It may have started again, although its link never seemed to be down.
-            Input::Connected(peer) => _ = self.heard.remove(peer),
-            _ => {}
-        }
+    pub(crate) fn on_message(&mut self, now: Uptime, from: ValidatorIndex) {
+        self.heard.insert(from, now);
+    }
+
+    /// It may have started again, although its link never seemed to be down.
+    pub(crate) fn on_connected(&mut self, peer: ValidatorIndex) {
+        self.heard.remove(&peer);
     }
 
     /// Forgets peers that have fallen silent or whose links are down, and judges by the rest.

@@ -1,6 +1,6 @@
 //! What waits for the core thread, and in which order it is served.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_links::Credit;
@@ -25,6 +25,8 @@ pub(crate) enum Arrival {
     Answer(Epoch, Input, Hold),
     /// From a peer.
     Message { epoch: Epoch, from: ValidatorIndex, lane: Lane, message: Message, credit: Credit },
+    /// Who has lately sent a message on its present connection, and in which epoch (H11).
+    Speakers(BTreeMap<ValidatorIndex, Epoch>),
     /// From our clients, checked by admission.
     Transfers {
         ticket: u64,
@@ -39,6 +41,8 @@ pub(crate) struct Inbox {
     local: VecDeque<Arrival>,
     /// A set, so that a peer that keeps reconnecting takes one place.
     connected: BTreeSet<ValidatorIndex>,
+    /// The messages cannot tell this, since news of a connection overtakes those of the one before.
+    speakers: BTreeMap<ValidatorIndex, Epoch>,
     /// The newest that the links have verified.
     epochs: Option<Epochs>,
     /// However many readers wait, the core is told once.
@@ -54,8 +58,13 @@ impl Inbox {
         self.unseen += 1;
         match arrival {
             Arrival::Local(Input::ConfirmCurrent) => self.is_confirmation_wanted = true,
-            Arrival::Local(..) | Arrival::Answer(..) => self.local.push_back(arrival),
-            Arrival::Message { from, lane, .. } => self.lanes[lane as usize].push(from, arrival),
+            Arrival::Local(..) | Arrival::Answer(..) | Arrival::Speakers(_) => {
+                self.local.push_back(arrival)
+            }
+            Arrival::Message { epoch, from, lane, .. } => {
+                self.speakers.insert(from, epoch);
+                self.lanes[lane as usize].push(from, arrival);
+            }
             Arrival::Transfers { .. } => self.transfers.push_back(arrival),
         }
     }
@@ -70,6 +79,7 @@ impl Inbox {
 
     pub(crate) fn push_connected(&mut self, peer: ValidatorIndex) {
         self.connected.insert(peer);
+        self.speakers.remove(&peer);
     }
 
     pub(crate) fn push_epochs(&mut self, epochs: Epochs) {
@@ -83,6 +93,8 @@ impl Inbox {
         taken.extend(self.epochs.take().map(Input::Epochs).map(Arrival::Local));
         // All of them, so that none is overtaken by a batch that came on the new connection (D6).
         taken.extend(std::mem::take(&mut self.connected).into_iter().map(connected));
+        let speakers = Some(std::mem::take(&mut self.speakers)).filter(|it| !it.is_empty());
+        taken.extend(speakers.map(Arrival::Speakers));
         let is_wanted = std::mem::take(&mut self.is_confirmation_wanted);
         taken.extend(is_wanted.then_some(Arrival::Local(Input::ConfirmCurrent)));
         take_turn(taken, || self.local.pop_front());

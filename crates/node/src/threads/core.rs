@@ -194,6 +194,14 @@ impl<'a> Core<'a> {
             Arrival::Answer(epoch, ..) | Arrival::Message { epoch, .. }
                 if epoch != self.seat.committee.epoch() => {}
             Arrival::Message { from, .. } if self.seat.leaves_out(from) => {}
+            Arrival::Speakers(speakers) => {
+                let now = self.parts.clock.now().uptime;
+                for (peer, epoch) in speakers {
+                    if epoch == self.seat.committee.epoch() && !self.seat.leaves_out(peer) {
+                        self.listener.on_message(now, peer);
+                    }
+                }
+            }
             Arrival::Local(Input::Signer(contact)) => self.on_contact(contact),
             Arrival::Local(input) => self.step(input, None),
             Arrival::Answer(_, input, hold) => {
@@ -231,7 +239,9 @@ impl<'a> Core<'a> {
     fn step(&mut self, input: Input, hold: Hold) {
         let mut actions = std::mem::take(&mut self.actions);
         let now = self.parts.clock.on_input(&input, &self.seat, &mut actions);
-        self.listener.on_input(now.uptime, &input);
+        if let Input::Connected(peer) = input {
+            self.listener.on_connected(peer);
+        }
         self.machine.handle(now, input, &mut actions);
         for action in actions.drain(..) {
             self.tracer.on_action(now.uptime, &action, &self.parts.metrics);

@@ -368,9 +368,14 @@ fn h11_a_member_that_is_left_out_notices_although_it_saw_no_link_go_down() {
     wait_until("its links are up again", || {
         OTHERS.iter().all(|&it| testnet.metric(it, "tidewater_peer_up{peer=\"0\"}") == Some(1.0))
     });
+    // What they said before the pause is still queued, and must not pass for new.
+    std::thread::sleep(Duration::from_secs(6));
     drop(paused);
     wait_until("it is left out", || testnet.admin(0, "/ready").1.starts_with("left out"));
-    assert!(!has_receipt(&testnet, 0, &void), "it gives a void receipt");
+    for _ in 0..20 {
+        assert!(!has_receipt(&testnet, 0, &void), "it gives a void receipt");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }
 
 #[test]
