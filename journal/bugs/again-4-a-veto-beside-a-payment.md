@@ -11,3 +11,5 @@
 **Test.** `test_no_veto_is_made_of_what_has_been_paid_in_another_way`.
 
 **Cost.** An outbox with a horizon must run once without it.
+
+**vetoes-1.** The next test from outside found the rest: `send` cannot know a connector's other wallets, and still vetoed what one had paid. So the connector counts any other debit before a veto. The test is `test_a_connector_counts_one_wallets_payment_before_anothers_veto`.

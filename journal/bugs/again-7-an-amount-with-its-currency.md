@@ -13,3 +13,5 @@
 **Cost.** None.
 
 The same test found that `2027-01` is paid again as `Kohi-2027`. That has the shape of `BONUS-2027`, and is a part of [paying-1](paying-1-a-month-in-another-language.md).
+
+**vetoes-3.** Our first fix refused memos such as `Rent 01.2027`, and missed `USD 950`. Only a sign, a currency's code or its symbol may stand beside the number.

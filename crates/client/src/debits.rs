@@ -17,6 +17,7 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::LogRecord;
 
+use crate::outbox::vetoes::is_veto;
 use crate::reads::Start;
 use crate::waits::POLL_INTERVAL;
 use crate::witnessed::{Debit, Witnessed};
@@ -91,6 +92,9 @@ impl Debits {
 
     /// The end of a hold uses up a reference only if the wallet's own outbox has made it.
     fn debit_in(&self, transfer: &Transfer, wallet: WalletId) -> Option<Debit> {
+        if is_veto(transfer) {
+            self.storage.note_veto(transfer.id());
+        }
         let is_own_ending = transfer.resolves()
             && transfer.deadline().payer_count().is_some()
             && transfer.signers().any(|it| self.storage.share_references(wallet, it.wallet));

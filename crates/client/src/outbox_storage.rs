@@ -101,6 +101,10 @@ pub trait OutboxStorage: Send + Sync {
     /// The ledger now keeps all their rejections, so they need not be given again.
     async fn note_early_orders_kept(&self, _wallet: WalletId) {}
 
+    /// Says of a debit that is about to be added that it is a [veto](crate::Outbox::keep_early_rejections).
+    /// Where wallets share references, any other debit under its reference must count before it.
+    fn note_veto(&self, _id: TransferId) {}
+
     /// Whether it holds orders of this wallet that only the debits show. No horizon applies then.
     fn hides_orders(&self, _wallet: WalletId) -> bool {
         false

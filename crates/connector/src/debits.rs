@@ -1,7 +1,7 @@
 //! What the wallets' statements say has been paid. It stays in the database, however much it is.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use sqlx::{AnyConnection, query, query_as, query_scalar};
@@ -127,7 +127,14 @@ pub(crate) async fn forget_all(store: &Store) -> sqlx::Result<()> {
     change.commit().in_time().await
 }
 
-pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sqlx::Result<()> {
+/// Of the debits under one reference, an outbox's counts first, and a veto last.
+pub(crate) async fn add(
+    store: &Store,
+    wallet: WalletId,
+    stretch: Stretch,
+    vetoes: &HashSet<TransferId>,
+) -> sqlx::Result<()> {
+    let rank = |id| if vetoes.contains(&id) { -1 } else { i64::from(claims(id)) };
     let mut change = store.begin_unsynced().await?;
     let put = |text: &'static str, Cursor { height, timestamp, count, since }| {
         let account = query(text).bind(wallet.to_string()).bind(stretch.currency.to_string());
@@ -144,14 +151,14 @@ pub(crate) async fn add(store: &Store, wallet: WalletId, stretch: Stretch) -> sq
     }
     let update = "UPDATE cursors SET height = $3, debit_count = $4, entry = $5 WHERE wallet = $1 AND currency = $2";
     put(update, stretch.end).execute(&mut *change).in_time().await?;
-    let mut debits = stretch.debits;
+    let mut debits = Vec::from_iter(stretch.debits.iter().map(|it| (it.0, it.1, rank(it.1))));
     // In one order for all copies, or two could wait for each other.
-    debits.sort_by_key(|it| (it.0.0, !claims(it.1)));
+    debits.sort_by_key(|it| (it.0.0, -it.2));
     debits.dedup_by_key(|it| it.0);
     let insert = "INSERT INTO other_debits VALUES ROWS ON CONFLICT (reference) \
         DO UPDATE SET id = excluded.id, claims = 1 WHERE excluded.claims > other_debits.claims";
     for_rows(&mut change, insert, &debits, 3, |to, it| {
-        to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec()).bind(i64::from(claims(it.1)))
+        to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec()).bind(it.2)
     })
     .await?;
     change.commit().in_time().await

@@ -1,7 +1,7 @@
 //! The outbox's tables. The rules by which it pays once are the client's.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use sqlx::any::AnyRow;
@@ -10,7 +10,7 @@ use tidewater_client::{
     Client, Cursors, Filed, Outbox, OutboxError, OutboxStorage, Stretch, hold_life,
 };
 use tidewater_protocol::{
-    Order, Outcome, Position, Receipt, Reference, Timestamp, Transfer, WalletId,
+    Order, Outcome, Position, Receipt, Reference, Timestamp, Transfer, TransferId, WalletId,
 };
 
 use crate::database::{InTime, for_rows};
@@ -59,6 +59,7 @@ impl Applied {
 pub(crate) struct Orders {
     pub store: Store,
     wallets: HashSet<WalletId>,
+    vetoes: Mutex<HashSet<TransferId>>,
     filing: Grouped<(Name, Attempt), Option<Filed>>,
     finding: Grouped<Name, Option<Applied>>,
     noting: Grouped<Option<Note>, ()>,
@@ -78,6 +79,7 @@ impl Orders {
         Self {
             store,
             wallets,
+            vetoes: Mutex::default(),
             filing: Grouped::new(move |orders| file(filer.clone(), orders)),
             finding: Grouped::new(move |names| find_applied(finder.clone(), names)),
             noting: Grouped::new(move |rows| note_applied(noter.clone(), rows)),
@@ -156,6 +158,10 @@ impl OutboxStorage for Orders {
         select.try_map(|it| transfer_in(&it)).fetch_all(&self.store.readers).await.map_err(failure)
     }
 
+    fn note_veto(&self, id: TransferId) {
+        self.vetoes.lock().expect("nothing panics with it").insert(id);
+    }
+
     fn share_references(&self, one: WalletId, other: WalletId) -> bool {
         self.wallets.contains(&one) && self.wallets.contains(&other)
     }
@@ -175,7 +181,8 @@ impl OutboxStorage for Orders {
         stretch: Stretch,
         _: Timestamp,
     ) -> Result<(), OutboxError> {
-        debits::add(&self.store, wallet, stretch).await.map_err(failure)
+        let vetoes = self.vetoes.lock().expect("nothing panics with it").clone();
+        debits::add(&self.store, wallet, stretch, &vetoes).await.map_err(failure)
     }
 
     async fn forget(&self, _: WalletId) -> Result<(), OutboxError> {

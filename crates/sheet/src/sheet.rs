@@ -258,12 +258,13 @@ impl Header {
     }
 }
 
-/// As `950`, `$950`, `950 USD` and `950,00 zł` could, but not `rent 2027`.
+/// As `950`, `$950`, `USD 950` and `950,00 zł` could, but not `rent 2027`.
 fn could_be_amount(cell: &str) -> bool {
     let number = cell.trim_matches(|it: char| !it.is_ascii_digit());
-    let word = cell.replace(|it: char| !it.is_alphabetic(), "");
-    let is_code = word.parse::<Currency>().is_ok() && cell.starts_with(number);
-    (word.is_empty() || is_code || !are_digits(number))
+    let rest = cell.replace(number, "").replace(' ', "");
+    let is_code = rest.parse::<Currency>().is_ok() && !respelling::is_label(&rest);
+    let is_symbol = rest.chars().count() <= 3 && (rest.contains('$') || !rest.is_ascii());
+    (matches!(&*rest, "" | "+" | ".-") || is_code || is_symbol)
         && Mark::Point.read(number).or_else(|| Mark::Comma.read(number)).is_some()
 }
 

@@ -13,6 +13,7 @@ from contextlib import closing, contextmanager
 from dataclasses import replace
 
 import pytest
+import urllib3
 from conftest import BINARY, Localnet, claim_ports
 from expected_failure import expect_failure
 from payers import PROVIDER, Payer, for_each_sdk
@@ -219,6 +220,26 @@ def test_no_veto_is_made_of_what_has_been_paid_in_another_way(version_5):
         time.sleep(2)
         connector.terminate()
     assert vetoes() == 1
+
+
+def test_a_connector_counts_one_wallets_payment_before_anothers_veto(localnet):
+    payers = [Payer(localnet, "command", it) for it in ("alice", "bob")]
+    client, token = localnet.client(), "t" * 40
+    for name, (payer, other) in ("A", payers), ("B", payers[::-1]):
+        assert payer.pay(name) == "applied"
+        veto = client.order(other.wallet, other.wallet.address, "USD", 2**64 - 1)
+        veto = replace(veto, reference=reference(name), memo=b"rejected before version 6")
+        client.submit(claiming(veto, {other.wallet.address}).signed_by(other.wallet))
+    words = f"--json connect --api-token {token} --listen 127.0.0.1:0"
+    command = [BINARY, *words.split(), *(f"--key={it.key}" for it in payers)]
+    with subprocess.Popen(command, cwd=localnet.folder, stdout=subprocess.PIPE) as connector:
+        try:
+            url = json.loads(connector.stdout.readline())["url"] + "/v1/payments?reference="
+            headers = {"authorization": f"Bearer {token}"}
+            answers = [urllib3.request("GET", url + it, headers=headers, timeout=90) for it in "AB"]
+        finally:
+            connector.terminate()
+    assert [it.json()["status"] for it in answers] == ["applied"] * 2
 
 
 def test_rejections_are_kept_from_the_handover_to_version_6_on(version_5):

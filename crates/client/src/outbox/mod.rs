@@ -10,7 +10,7 @@
 mod error;
 mod owners;
 mod request;
-mod vetoes;
+pub(crate) mod vetoes;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -20,7 +20,7 @@ const MEMO: &[u8] = b"rejected before version 6";
 const AT_ONCE: usize = 8;
 
 /// Whether it stands for the rejection of any order under its reference.
-pub(super) fn is_veto(transfer: &Transfer) -> bool {
+pub(crate) fn is_veto(transfer: &Transfer) -> bool {
     transfer.memo() == MEMO && transfer.legs().any(|leg| leg.amount == u64::MAX)
 }
 
