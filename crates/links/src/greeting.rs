@@ -165,7 +165,8 @@ impl Greeter {
     /// A handover that has been undone still verifies, and a caller does not say who it is (H11).
     fn takes_handover_after(&self, known: &Epochs, dialled: Option<&str>) -> bool {
         let table = self.table.read();
-        if table.halts_at.is_some_and(|it| known.includes(it)) {
+        // A pin further on shows that the epoch of that loss has ended, and how.
+        if table.halts_at.is_some_and(|it| known.includes(it)) && self.leads_to_pin(known) {
             return false;
         }
         let is_at = |peer: &Peer| {

@@ -41,7 +41,11 @@ impl AcceptedLoss {
         if committee.size() - left_out.len() < committee.quorum() {
             return Err(refuse(format!("a quorum of {} members must be left", committee.quorum())));
         }
-        Ok(Self { handover: seat.handover_hash(), left_out, drop_id: drops.then(rand::random) })
+        Ok(Self {
+            handover: seat.handover_hash(),
+            left_out,
+            drop_id: drops.then(rand::random).or(seat.loss.as_ref().and_then(|it| it.drop_id)),
+        })
     }
 
     pub(crate) fn read(data: &Path) -> Result<Option<Self>, FileError> {

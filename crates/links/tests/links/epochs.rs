@@ -187,3 +187,14 @@ fn h9_a_peer_that_is_connected_and_silent_is_told_of_a_handover() {
     members[0].links.set_roster(ahead).unwrap();
     wait_for_epoch(&members[1], 1);
 }
+
+#[test]
+fn h11_a_loss_whose_epoch_has_ended_keeps_no_handover_out_that_the_mark_names() {
+    let [mut sleeper, stranger] = sleeper_and_stranger();
+    let hashes = Vec::from_iter(epochs(2, 3).hashes());
+    sleeper.roster.halts_at = Some(hashes[0]);
+    let sleeper = Member::start(sleeper);
+    sleeper.links.pin(hashes[2]);
+    let _stranger = Member::start(stranger);
+    wait_for_epoch(&sleeper, 3);
+}

@@ -581,3 +581,44 @@ fn s11_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit() {
         assert!(stands, "it has been undone");
     });
 }
+
+/// A stopped member that has dropped blocks, and what restores its data folder from before that.
+fn after_a_drop() -> (Testnet, impl FnOnce()) {
+    let mut testnet = of_version_5();
+    testnet.start_the_rest();
+    (0..4).for_each(|index| testnet.stop(index));
+    let restore = back_up(&testnet.configs[0].data);
+    accept_loss_and_drop_incomplete(&testnet.configs[0], testnet.genesis.hash(), &[], true)
+        .unwrap();
+    (testnet, restore)
+}
+
+#[test]
+fn s11_a_backup_from_before_a_drop_is_refused_after_another_acceptance_too() {
+    let (testnet, restore) = after_a_drop();
+    accept_loss(&testnet.configs[0], testnet.genesis.hash()).unwrap();
+    restore();
+    let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
+    assert!(matches!(refusal, Some(NodeError::HoldsDroppedBlocks)));
+}
+
+#[test]
+fn s11_a_folder_that_is_begun_after_a_drop_while_the_signer_is_away_starts_again() {
+    let (mut testnet, _) = after_a_drop();
+    testnet.wipe(0);
+    let address =
+        format!("127.0.0.1:{}", tidewater_testkit::claim_ports(1).unwrap().next().unwrap());
+    let folder = testnet.mark_path(0).parent().unwrap().to_owned();
+    testnet.configs[0].signer = Some(SignerConfig::Address(address.clone()));
+    testnet.start(0, Hooks::default());
+    let _signer = tidewater_signer::Server::open(&folder, address.parse().unwrap()).unwrap();
+    testnet.start_the_rest();
+    // Only with its vote can the others pay now.
+    testnet.stop(3);
+    pay(&testnet, 0);
+    testnet.stop(0);
+    let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
+    tidewater_testkit::expect_failure("returns-3", "HoldsDroppedBlocks", || {
+        assert!(refusal.is_none(), "{refusal:?}");
+    });
+}
