@@ -32,20 +32,36 @@ struct State {
     targets: Vec<Arc<Checkpoint>>,
     /// What the validator has asked for since repair last looked.
     order: Option<Option<Box<Description>>>,
-    /// The files of all of those.
-    named: BTreeSet<FileId>,
+    /// The files of all of those, and how often each is named. A cutter that catches up saves
+    /// hundreds of checkpoints in a row, so no change may go through them all.
+    named: BTreeMap<FileId, usize>,
 }
 
 impl State {
-    fn name_files(&mut self) {
-        let all = self.saved.values().map(|(_, it)| it).chain(&self.targets);
-        self.named = all.flat_map(|it| it.files()).copied().collect();
+    fn name_files(&mut self, checkpoint: &Checkpoint) {
+        checkpoint.files().iter().for_each(|&file| *self.named.entry(file).or_default() += 1);
+    }
+
+    fn forget_files(&mut self, checkpoint: &Checkpoint) {
+        for file in checkpoint.files() {
+            let count = self.named.get_mut(file).expect("its checkpoint has named it");
+            *count -= 1;
+            if *count == 0 {
+                self.named.remove(file);
+            }
+        }
+    }
+
+    /// Says whether there was one.
+    fn remove(&mut self, height: Height) -> bool {
+        self.saved.remove(&height).inspect(|(_, it)| self.forget_files(it)).is_some()
     }
 
     fn insert(&mut self, checkpoint: Arc<Checkpoint>) {
         let offer = checkpoint.description.manifest.offer();
+        self.remove(offer.height);
+        self.name_files(&checkpoint);
         self.saved.insert(offer.height, (offer, checkpoint));
-        self.name_files();
     }
 }
 
@@ -80,7 +96,7 @@ impl Checkpoints {
 
     /// Whether a saved checkpoint or a target has this file.
     pub fn name(&self, file: FileId) -> bool {
-        self.state.lock().named.contains(&file)
+        self.state.lock().named.contains_key(&file)
     }
 
     /// All of its files must be on the shelf.
@@ -126,9 +142,14 @@ impl Checkpoints {
         let stays = |old: &Checkpoint, new: &Checkpoint| {
             old.height() < new.height() && time_of(new) < time_of(old) + KEPT_FOR / 2
         };
-        state.targets.retain(|old| target.as_ref().is_some_and(|new| stays(old, new)));
+        for old in std::mem::take(&mut state.targets) {
+            match target.as_ref().is_some_and(|new| stays(&old, new)) {
+                true => state.targets.push(old),
+                false => state.forget_files(&old),
+            }
+        }
+        target.iter().for_each(|new| state.name_files(new));
         state.targets.extend(target);
-        state.name_files();
     }
 }
 
@@ -161,12 +182,13 @@ impl Shared {
                 store.remove_checkpoint(height)?;
             }
             let mut state = checkpoints.state.lock();
-            state.saved.retain(|&height, _| stays(height));
-            state.name_files();
+            for height in Vec::from_iter(state.saved.keys().copied().filter(|&it| !stays(it))) {
+                state.remove(height);
+            }
         }
 
         let _changing = checkpoints.changing.lock();
-        let mut needed = Vec::from_iter(checkpoints.state.lock().named.iter().copied());
+        let mut needed = Vec::from_iter(checkpoints.state.lock().named.keys().copied());
         needed.extend(own.into_iter().flat_map(Files::all));
         needed.extend(history.files_being_archived().into_iter().filter(|_| !is_full));
         let needed = BTreeSet::from_iter(needed.iter().map(|it| (it.number, it.hash)));
@@ -192,8 +214,7 @@ impl Shared {
             if self.checkpoint_reads_back(newest)? {
                 let _changing = self.checkpoints.changing.lock();
                 let mut state = self.checkpoints.state.lock();
-                if state.saved.remove(&damaged.height()).is_some() {
-                    state.name_files();
+                if state.remove(damaged.height()) {
                     drop(state);
                     self.store.remove_checkpoint(damaged.height())?;
                 }
