@@ -20,3 +20,5 @@ Each takes over a minute, since the network no longer slows down and makes a cut
 `e13_execution_runs_ahead_of_light_cuts_until_they_weigh_too_much` has the bound. Seeds without `late-threads` keep the old bound, so that the wait for a cut stays tested.
 
 **Cost.** About 8 MB that were planned for, and the undo log of those blocks. A start after a crash may have more cuts to make.
+
+**Catching up.** Each cut went through the files of every kept checkpoint, twice. With hundreds of cuts in a row, a seed took 60 to 140 s to simulate. Each file now has a count of its checkpoints, and a seed takes 26 to 40 s. Both were timed on a crowded machine.

@@ -111,7 +111,14 @@ fn p6_late_threads_stop_no_receipts_however_often_the_log_is_cut() {
         scenario.with_faults(FaultPlan::default())
     };
     passing(1, |seed| with_cuts_of(30_000, seed));
-    passing(16, |seed| with_cuts_of(1, seed));
+    // A pool that other tests keep busy would run these long seeds one after another.
+    std::thread::scope(|threads| {
+        for seed in 0..16 {
+            threads.spawn(move || {
+                assert_eq!(simulate(&with_cuts_of(1, seed), None).violations, [], "seed {seed}");
+            });
+        }
+    });
 }
 
 /// This liar is muted, so what it takes is never ordered.
