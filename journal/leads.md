@@ -20,8 +20,8 @@ A part of the campaign ran at 922273b3, from seed 22,000,000: 13,747 wide, coded
 
 | part | seed | finding |
 |---|---|---|
-| `wide-10` | 22000143 | a member is whole, and a rebuild ends early. It looks like stalls-3 |
-| `wide-4` | 22003375 | a member does not get whole in the drill. It looks like the check's error with leavers |
+| `wide-10` | 22000143 | a member is whole, and a rebuild ends early. It looks like stalls-3, and holds at 300a1e39 |
+| `wide-4` | 22003375 | a member does not get whole in the drill. It looks like the check's error with leavers, and holds at 300a1e39 |
 | `coded-4` | 22000769, 22000800 | a change is stuck at the moment when the drill harms the archives. Both hold at 311b807b, perhaps by their course |
 | `coded-5` | 22000052 | a transfer waited 25 s |
 

@@ -377,6 +377,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 
 ## Found at b1e7e849 and since
 
+- [again-1: another wallet's `from` posted an old wallet's credits from before its watch](again-1-old-wallets-count-from-0.md)
+- [again-2: a told rejection was paid after an accepted loss (open in part)](again-2-rejections-that-were-not-filed.md)
+- [again-3: a gateway rejected an invalid copy of what a rival had just paid](again-3-an-invalid-copy-late-in-a-run.md)
+- [again-4: a paid key got a veto, and was then called rejected](again-4-a-veto-beside-a-payment.md)
+- [again-6: what an older gateway had rejected was paid without its UETR](again-6-an-older-rejection-without-its-uetr.md)
+- [again-7: `pay-file` paid 2,027.00 for `$950.00`](again-7-an-amount-with-its-currency.md)
 - [banks-2: slow signers let most rows expire](banks-2-slow-signers.md)
 - [banks-3: the gateway never paid with most keys of a policy, nor to a bank that requires consent](banks-3-the-gateway-never-pays-under-a-policy.md)
 - [banks-4: an exchange named the payee's customer on the provider's credit too](banks-4-the-providers-customer.md)
@@ -414,10 +420,20 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [disks-2: a bad sector was repaired only if its error was EIO](disks-2-a-bad-sector-is-not-repaired.md)
 - [disks-3 (records-1): a validator without a signer loses its mark by a join](disks-3-a-join-loses-the-mark.md)
 - [disks-4: no review read the file `identity`](disks-4-identity-is-never-checked.md)
+- [doors-1: an issuer's reset let one payment be made twice](doors-1-a-reset-ends-the-guard.md)
+- [doors-2: a longer route counted as a full link](doors-2-a-longer-route-was-a-queue.md)
+- [drills-1: a recovery never ended if the furthest member had been catching up](drills-1-blocks-that-nobody-has.md)
+- [drills-2: a turn was given although two members that stay could not reach each other](drills-2-a-turn-with-a-link-down.md)
+- [drills-3: with coded history, members without a checkpoint halted for good](drills-3-nobody-looks-for-pieces-at-genesis.md)
+- [drills-4: an archive with undone seals passed for complete](drills-4-undone-seals-in-an-archive.md)
+- [drills-5: a restore after `accept-loss` undid archived payments](drills-5-a-restore-after-accept-loss.md)
 - [field-1: a key got 422, and was then paid](field-1-paid-after-a-422.md)
 - [field-2, readers-7: a page that was too large stopped the webhook for good](field-2-a-large-page-stops-the-webhook.md)
 - [field-3: two webhooks on one database lost credits to each other](field-3-webhooks-share-a-position.md)
 - [field-4: a start during a `VACUUM` stopped every copy's feed](field-4-a-start-during-a-vacuum.md)
+- [guards-1: a validator exited when it could open no file](guards-1-out-of-open-files.md)
+- [guards-2: strangers that were new each time kept out a light client with a token](guards-2-new-strangers-kept-out-a-token.md)
+- [guards-3: the check of quotas missed a block that was never sent](guards-3-a-block-that-was-never-sent.md)
 - [history-1: a lost file of the archived checkpoint was never stored again](history-1-archived-state-is-never-mended.md)
 - [history-2: a vote to code history filled the data disk through its reserve](history-2-pieces-fill-the-disk.md)
 - [history-3: an archive that was replaced under a running validator got no handovers](history-3-a-replaced-archive-lacks-handovers.md)
@@ -456,32 +472,36 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-20: the simulator took a slow reading for a stuck one](known-20-slow-readings-passed-for-stuck.md)
 - [known-21: leaders that hurry one voter stop receipts for up to 17.6 s (open)](known-21-hurried-voters-are-ordering-6.md)
 - [known-22: a quorum with old disks took up to 64 s to give receipts](known-22-a-quorum-with-old-disks.md)
-- [known-23: a start that must replay waits for its archive](known-23-a-start-waits-for-its-archive.md)
+- [known-23: a start waited for its archive, although peers could help](known-23-a-start-waits-for-its-archive.md)
 - [known-24: archives that ended between a handover and its seal could not rebuild](known-24-archives-end-before-the-seal.md)
-- [known-25: a join or an upgrade that is slower than the network does not end](known-25-a-join-that-is-too-slow.md)
+- [known-25: a join that is slower than the network does not end (open)](known-25-a-join-that-is-too-slow.md)
 - [known-26, in part: a look-up in the console silenced `/ready`](known-26-a-look-up-silences-ready.md)
 - [known-26: four gaps in receipts that nobody has traced](known-26-untraced-gaps.md)
 - [known-27: retired keys deceive a client, or stop it](known-27-retired-keys.md)
-- [known-28: among four, one liar draws history at full rate without end](known-28-one-liar-draws-history.md)
+- [known-28: among four, one liar drew history at full rate without end](known-28-one-liar-draws-history.md)
 - [known-29: a full room blocked a first change of key, and a first freeze](known-29-a-full-room-blocks-the-defences.md)
-- [known-30: a liar holds up a failing read, and three costs that nobody pays](known-30-a-liar-holds-up-a-failing-read.md)
-- [known-31: a former member replays passes, and the admin port has no login](known-31-passes-and-the-admin-port.md)
+- [known-30: a liar held up a failing read, and three costs that nobody paid](known-30-a-liar-holds-up-a-failing-read.md)
+- [known-31: a former member replayed the passes that it saw](known-31-passes-and-the-admin-port.md)
+- [known-31, second half: the admin port had no login](known-31-the-admin-port-had-no-login.md)
 - [known-32: among many heavy clients, light ones get no favour (open)](known-32-light-clients-in-a-crowd.md)
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md)
 - [known-34: nobody got whole after all had lost one file of state](known-34-state-that-every-member-lost.md)
-- [known-35: a stranger's statement of coded history is slow](known-35-a-strangers-slow-statement.md)
+- [known-35: a stranger's statement of coded history is slow (open)](known-35-a-strangers-slow-statement.md)
 - [known-36: memory that the bound leaves out](known-36-memory-beyond-the-bound.md)
 - [known-37: networks before protocol version 5 keep two mended bugs](known-37-before-version-5.md)
 - [known-51: the gateway's tests failed if a stall outlasted an order](known-51-a-stall-outlasts-the-gateways-order.md)
 - [known-101: after `accept-loss`, one late member stops the running quorum](known-101-late-member-stops-the-quorum.md)
 - [known-103: the connector and `pay-file` called an undone payment applied](known-103-the-connector-calls-an-undone-payment-applied.md)
+- [ledgerrun-1: one payment was made twice if its wallet's policy went in between](ledgerrun-1-a-removed-policy-pays-twice.md)
+- [ledgerrun-2: after a restart, a height of 2 s ago was "too old"](ledgerrun-2-a-recent-height-called-too-old.md)
+- [ledgerrun-3: one key uses up a reference with a rejected hold (no bug)](ledgerrun-3-a-maker-uses-up-a-reference.md)
 - [load-1: uploads that were cut off counted as open calls for ever](load-1-cut-uploads-stay-open.md)
 - [load-2: a sheet of the table that every member had lost was not taken from the archive](load-2-a-lost-sheet-is-never-mended.md)
 - [load-3: a validator that could not write its votes said `ready`](load-3-votes-that-cannot-be-written.md)
 - [load-4: after 25 s of lost large packets, a validator's batch lanes stayed dead](load-4-lanes-stay-dead-after-packet-loss.md)
 - [load-5: a large submission's refusal was lost in a reset](load-5-refusal-lost-in-a-reset.md)
 - [loss-1: the awaited member answers without its archive, so archived payments are undone](loss-1-a-member-answers-without-its-archive.md)
-- [loss-2: the furthest member dies during the roll call, and `--without` does not help (open)](loss-2-the-furthest-member-dies.md)
+- [loss-2: the furthest member died during the roll call, and `--without` did not help](loss-2-the-furthest-member-dies.md)
 - [loss-3: a wipe forgets who is left out](loss-3-a-wipe-forgets-who-is-left-out.md)
 - [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md)
 - [losses-1: a member that was left out, and reaches nobody, gives void receipts (open)](losses-1-a-lone-member-gives-void-receipts.md)
@@ -492,6 +512,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [members-5: on an early network, a member with a gap cannot declare itself ready](members-5-early-gap-cannot-declare.md)
 - [members-6: `governance wait` called an unsigned withdrawal "in force"](members-6-wait-and-a-withdrawal.md)
 - [members-7: `draft` and `show` pass an amendment that the validators cannot read](members-7-parameter-too-new.md)
+- [memory-1: the bound on memory left out the policies of an older network](memory-1-policies-without-a-room.md)
 - [money-1: `verify --received DAY` accepted a balance that retired keys had forged](money-1-retired-keys-and-the-day-of-receipt.md)
 - [money-2: a replaced key read later payments](money-2-a-replaced-key-reads-on.md)
 - [money-3: an issuer read any wallet's settings](money-3-an-issuer-reads-any-wallets-settings.md)
@@ -514,6 +535,20 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outside-1: one memo stopped the feed of a database that is not in UTF-8](outside-1-memo-stops-the-feed.md)
 - [outside-2: one hung call of an outside signer stopped its wallet](outside-2-a-hung-signer.md)
 - [outside-3: the connector ignored demands for TLS, and logged a passphrase](outside-3-tls-settings-ignored.md)
+- [payers-1: a plain transfer still paid twice after a policy's removal](payers-1-a-plain-transfer-passes-the-guard.md)
+- [payers-2, reads-2: version 6 of 922273b3 differs from today's (left so)](payers-2-version-6-is-not-final.md)
+- [payers-3: `pay-file` paid 2,027.00 for `"950,00"`](payers-3-a-decimal-comma-after-a-split.md)
+- [payers-5: a gateway rejected an invalid copy of what a rival then paid](payers-5-an-invalid-copy-at-a-rival.md)
+- [payers-6: one gateway paid what a rival then called `AM05`](payers-6-am05-for-what-a-rival-paid.md)
+- [paying-1, payers-4, payers-7: a date with a month of an unlisted language passed for a new reference](paying-1-a-month-in-another-language.md)
+- [paying-2: a file that used up its daily limit took no turn](paying-2-a-file-without-a-turn.md)
+- [paying-3: a stale PIN was tried until the HSM locked](paying-3-a-stale-pin-locks-the-hsm.md)
+- [paying-4: the return of one payment rejected that of another with the same UETR](paying-4-returns-of-payments-with-one-uetr.md)
+- [paying-5: a camt.053 could have an amount that its schema refuses](paying-5-nineteen-digits.md)
+- [paying-6: a rejection that an accepted loss had undone was paid](paying-6-a-loss-undoes-a-rejection.md)
+- [paying-7: a folder with a horizon paid what it had called paid](paying-7-a-horizon-hides-a-rivals-receipt.md)
+- [paying-8: leads about paying that were no bugs](paying-8-leads-that-were-no-bugs.md)
+- [ports-31: many small holders of memory kept out a large page](ports-31-small-holders-kept-out-a-page.md)
 - [readers-1: a paid transfer was "not in the log"](readers-1-not-in-the-log.md)
 - [readers-2: `--json follow` missed credits after an early restart](readers-2-json-follower-misses-credits.md)
 - [readers-3: on a full disk, a paid reference was an error](readers-3-a-full-disk-hides-a-payment.md)
@@ -521,6 +556,21 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [readers-5: a follower that was stuck looked like a quiet wallet](readers-5-followers-stop-without-a-word.md)
 - [readers-6: a validator that had missed a handover called a valid pass false](readers-6-a-lagging-validator-denies-a-pass.md)
 - [readers-8: in an outage, a new feed could begin beyond the log's end](readers-8-feed-starts-beyond-the-log.md)
+- [reading-1, tellers-11: after an accepted loss, a new database skipped credits](reading-1-a-lost-database-misses-a-loss.md)
+- [reading-2: a database of b1e7e849 missed a loss from before its migration](reading-2-a-database-without-bookmarks.md)
+- [reading-3: overlapping connectors kept different group keys](reading-3-a-stale-group-key.md)
+- [reading-4: a wait in the connector shortened a hold](reading-4-a-wait-shortens-a-hold.md)
+- [reading-5: `--at 2027-01-08T09:30:00Z+02` was taken for UTC](reading-5-an-offset-after-the-z.md)
+- [reading-6: `balance?until=` answered 410 while the archive was out](reading-6-410-while-the-archive-is-out.md)
+- [reading-7: `verify` took an absent `--handovers` file for an empty one](reading-7-an-absent-file-of-handovers.md)
+- [reading-8: `authorization: bearer` got 401](reading-8-bearer-in-lower-case.md)
+- [reading-9: `sslrootcert` does not shut out the public authorities](reading-9-public-authorities-for-the-database.md)
+- [reading-10: readers missed the credits of a wallet that was put back late](reading-10-wallets-that-come-back-late.md)
+- [reads-1: `audit --validator` took an absent `--handovers` file again](reads-1-an-audit-makes-its-own-file.md)
+- [reads-3: in an outage, a new client sent its whole pass to a former member](reads-3-a-whole-pass-in-an-outage.md)
+- [reads-4: `at:ADDRESS` was ignored if one other wallet was paid](reads-4-the-named-wallet-is-ignored.md)
+- [reads-5: an upgrade posted credits from before a wallet was watched](reads-5-an-upgrade-posts-old-credits.md)
+- [reads-6: a change of keys ended a running audit](reads-6-a-change-of-keys-ends-an-audit.md)
 - [rebuild-1: an archive without its newest seal passed the audit, and did not rebuild](rebuild-1-a-lost-seal-cuts-the-ending-off.md)
 - [rebuild-2: a validator that was started with an empty archive said `whole` at once](rebuild-2-whole-with-an-empty-archive.md)
 - [rebuild-3: one unreadable list of a checkpoint counted as an outage](rebuild-3-one-list-passes-for-an-outage.md)
@@ -529,6 +579,21 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [rebuild-6: a clean stop allowed the wipe of an old chunk's only sound copy](rebuild-6-a-wipe-takes-the-only-sound-copy.md)
 - [records-2: a validator with a slow clock served expired passes](records-2-a-slow-clock-takes-expired-passes.md)
 - [records-3: a handover that every data folder had lost was not taken from the archive](records-3-a-lost-handover-is-not-taken-from-the-archive.md)
+- [recovery-1: second signers for images from the upgrade fork the log (open)](recovery-1-second-signers-after-an-upgrade.md)
+- [recovery-2: a stop was clean on a bare mount point, and after a failed rebuild](recovery-2-a-clean-stop-on-a-bare-mount-point.md)
+- [recovery-3: a restore forgot who is left out](recovery-3-a-restore-forgets-who-is-left-out.md)
+- [recovery-4: a member that was left out spread its lost handover](recovery-4-a-lost-handover-comes-back.md)
+- [recovery-5: a member was left out, and never noticed](recovery-5-left-out-without-noticing.md)
+- [recovery-6: `/whole` answered before the member knew of its change of keys](recovery-6-whole-before-the-change-of-keys.md)
+- [recovery-7: an upgrade stayed in `starting` after the archives were mounted](recovery-7-an-upgrade-without-the-archives.md)
+- [recovery-8: a conversion that was killed at once failed the audit of sound files](recovery-8-a-killed-conversion-fails-the-audit.md)
+- [recovery-9: a history that b1e7e849 had upgraded was called a fork](recovery-9-an-early-move-and-two-releases.md)
+- [rescue-1: blocks that are held in full go with their incomplete commit (open)](rescue-1-held-blocks-go-with-their-commit.md)
+- [rescue-2: a restore to an earlier epoch brought a lost handover back](rescue-2-a-restore-to-an-earlier-epoch.md)
+- [rescue-3: a restored member that starts before its signer forgets the loss (open in part)](rescue-3-a-restored-member-starts-before-its-signer.md)
+- [rescue-4: `governance status` called a lapsed move ready](rescue-4-a-lapsed-move-is-called-ready.md)
+- [rescue-5: a backup from before `--drop-incomplete` halted every member](rescue-5-a-backup-from-before-the-drop.md)
+- [rescue-6: a newcomer to an upgraded network stayed in epoch 0](rescue-6-a-silent-newcomer-is-never-greeted.md)
 - [restore-1: `accept-loss` took an archive that was not mounted for an empty one](restore-1-a-bare-mount-point-passes-for-an-archive.md)
 - [restore-2: a start set the archiver's nine minutes back](restore-2-a-start-resets-the-ten-minutes.md)
 - [restore-3: one passing read error made `accept-loss` drop archived payments](restore-3-accept-loss-passes-over-an-ending.md)
@@ -541,6 +606,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [restore-10 and known-38: a renewed receipt fails again](restore-10-renewal-does-not-last.md)
 - [restore-11: `audit --archive` calls a destroyed archive of version 1 sound](restore-11-empty-archive-called-sound.md)
 - [restore-12: a network of version 2 with a long history cannot be upgraded](restore-12-version-2-disk-full.md)
+- [returns-1: an old loss kept a wiped member from every handover](returns-1-an-old-loss-keeps-handovers-out.md)
+- [returns-2: a second `accept-loss` let an old backup start](returns-2-a-second-acceptance-forgets-the-drop.md)
+- [returns-3: a new folder passes for a backup from before the drop (open)](returns-3-a-new-folder-passes-for-a-backup.md)
 - [sdks-1: a paid reference was called "expired"](sdks-1-expired-although-paid.md)
 - [sdks-2: a settlement paid a reference again after its outbox was lost](sdks-2-a-settlement-pays-again.md)
 - [sdks-3: a draft left out its payer, who later paid twice](sdks-3-a-draft-for-another-payer.md)
@@ -548,13 +616,34 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [sdks-5: two customers of one provider could not share a reference](sdks-5-customers-of-one-provider.md)
 - [sdks-6: the repeat of one order never paid](sdks-6-a-repeat-never-pays.md)
 - [Eight other networks crowd out a signer's mark](signer-networks-crowd-out-a-mark.md)
-- [steps-1: a move takes effect on an old declaration](steps-1-a-move-on-an-old-declaration.md)
+- [stalls-1: a validator whose write log hung was ready and whole](stalls-1-ready-with-a-hung-log.md)
+- [stalls-2: a validator stayed whole while its check of history hung](stalls-2-whole-while-repair-hangs.md)
+- [stalls-3: a validator was whole before its archive's spoiled chunk was replaced](stalls-3-whole-before-the-archive-is-mended.md)
+- [stalls-4: a validator restarted itself into a replay that could not begin](stalls-4-a-restart-without-opening-balances.md)
+- [stalls-5: payments wait for a replay from pieces (open)](stalls-5-a-replay-from-pieces.md)
+- [stalls-6: a damaged spare copy held up the archive for good](stalls-6-a-spare-copy-holds-up-the-archive.md)
+- [starts-1: a rebuild whose archive failed its reads never looked again](starts-1-a-rebuild-never-looks-again.md)
+- [starts-2: a member whose cutter hung was counted in a turn](starts-2-a-hung-cutter-counts-in-a-turn.md)
+- [steps-1: a move took effect on an old declaration](steps-1-a-move-on-an-old-declaration.md)
 - [steps-2: a validator whose disk had long been full got no turn](steps-2-a-full-disk-gets-no-turn.md)
+- [tellers-2: `pay-file` took a part of a reference for the amount](tellers-2-a-comma-before-the-amount.md)
+- [tellers-3: a horizon hid what `pay-file` had paid from the same folder](tellers-3-a-horizon-hides-pay-file.md)
+- [tellers-4: after a restore, `--from` dropped a watch from before it](tellers-4-from-drops-an-earlier-watch.md)
+- [tellers-5: a copy that could not use its marker paid without the group key](tellers-5-a-marker-that-cannot-be-used.md)
+- [tellers-6: an outbox signed a stored order that outlived the caller's cut-off](tellers-6-a-stored-order-outlives-a-cut-off.md)
+- [tellers-7: on SQLite, a backup from before the upgrade stopped a running connector](tellers-7-an-old-backup-on-sqlite.md)
+- [tellers-8: the gateway paid what it had called `AM05`](tellers-8-am05-and-then-paid.md)
+- [tellers-9: an early rejection was paid while its receipt could not be had](tellers-9-no-answer-passes-for-no-rejection.md)
+- [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
+- [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
+- [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)
+- [tellers-15: an answer that was not final had exit code 1](tellers-15-contested-exits-with-1.md)
 - [turns-1: before version 6, an amendment can count on a member that has failed (open)](turns-1-old-declarations-before-version-6.md)
 - [twice-1: a migrated database that was lost skipped the credits from before the upgrade](twice-1-a-lost-database-skips-old-credits.md)
-- [twice-2: a provider that paid on in parts got the customer](twice-2-whose-customer.md)
+- [twice-2, tellers-1, tellers-10: the feed named a customer on the wrong credit](twice-2-whose-customer.md)
 - [twice-3: `12,5 zł` and `1,250.00 usd for Q1` still paid 12.00 and 1.00](twice-3-an-amount-before-more-words.md)
 - [twice-4: after an old backup, a running connector paid nothing](twice-4-an-old-backup-stops-payments.md)
 - [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
+- [vetoes-2: the connector's migration was quadratic on PostgreSQL](vetoes-2-a-quadratic-migration.md)
 - [waits-1: SIGTERM did not end a validator whose syncs hung](waits-1-sigterm-while-syncs-hang.md)
 - [waits-2: the signer's first address hid the others](waits-2-one-timeout-for-the-signers-addresses.md)
