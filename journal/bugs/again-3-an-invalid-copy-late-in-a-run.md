@@ -6,8 +6,8 @@
 
 **Cause.** The verdict rested on the debits as of the run's last announcement.
 
-**Fix.** They are read anew before that verdict.
+**Fix.** They are read anew at the end of a run, before its invalid transactions are judged for the last time.
 
 **Test.** `RepeatsTest.norOneOfWhatARivalHasPaidSinceItsRunBegan`.
 
-**Cost.** One reading for each invalid transaction, which up to 64 share.
+**Cost.** One more reading for such a run. We first read for each invalid transaction, and 1,000 of those took over 100 s (vetoes-4).

@@ -1,8 +1,10 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tidewater.Address;
@@ -12,6 +14,7 @@ import tidewater.Order;
 import tidewater.Outbox;
 import tidewater.Outcome;
 import tidewater.Reference;
+import tidewater.TidewaterException;
 import tidewater.Transfer;
 
 /**
@@ -33,13 +36,24 @@ final class Payments {
 
   List<Status> settle(Batch batch, List<Part> transactions) throws InterruptedException {
     List<Status> statuses = batch.settle(bank.outbox(), transactions, Instruction::uetrsOf, this::start);
-    // A later transaction may have paid the UETR of an invalid one.
+    // A later transaction, or another run, may have paid a sound copy of an invalid one.
     var invalid = IntStream.range(0, statuses.size()).filter(it -> statuses.get(it).isInvalid());
     List<Integer> places = transactions.size() > 1 ? invalid.boxed().toList() : List.of();
     List<Part> again = places.stream().map(transactions::get).toList();
-    var answers = batch.settle(bank.outbox(), again, Instruction::uetrsOf, this::start).iterator();
+    var answers = judgeAgain(batch, again).iterator();
     places.forEach(place -> statuses.set(place, answers.next()));
     return statuses;
+  }
+
+  private List<Status> judgeAgain(Batch batch, List<Part> invalid) throws InterruptedException {
+    try {
+      if (!invalid.isEmpty()) {
+        twins.catchUp();
+      }
+      return batch.settle(bank.outbox(), invalid, Instruction::uetrsOf, this::start);
+    } catch (IOException | TidewaterException | CancellationException doubt) {
+      return Collections.nCopies(invalid.size(), Status.pending("the debits cannot be read: " + doubt.getMessage()));
+    }
   }
 
   private Settlement start(Part transaction, Outbox.Group group) throws InterruptedException {

@@ -49,12 +49,13 @@ final class Twins {
     index.open(this::keep);
   }
 
+  /** Learns what other runs have announced or paid meanwhile. */
+  void catchUp() throws IOException, InterruptedException {
+    index.catchUp();
+  }
+
   /** Why the transaction must wait, if it has a twin. */
   Optional<String> objectionTo(Copy copy) throws IOException, InterruptedException {
-    if (copy.instruction().isEmpty()) {
-      // It is not announced, so nothing else shows what other runs have done meanwhile.
-      index.catchUp();
-    }
     Optional<String> twin = objectionTo(copy, candidates(copy, Optional.empty()));
     return copy.instruction().isPresent() ? twin : twin.or(() -> rivals.objectionToInvalid(copy));
   }
