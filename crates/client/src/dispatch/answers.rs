@@ -6,7 +6,7 @@ use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
 use super::flight::Flight;
-use super::record::Record;
+use super::record::{Record, Standing};
 use super::{Dispatcher, Slot};
 
 impl<W> Dispatcher<W> {
@@ -114,6 +114,7 @@ impl<W> Dispatcher<W> {
         self.timing.returned(sent_at);
         if current.slot == deliverer && !flight.copied {
             self.tracks[deliverer].progressed(sent_at, now);
+            self.balancer[deliverer].standing = Standing::Delivered;
         }
     }
 

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::budget::RetryBudget;
 use super::health::HealthChecks;
-use super::record::Record;
+use super::record::{Record, Standing};
 use super::{ROUND, rearrange};
 
 /// Transfers go to one endpoint in runs, of this part of an equal share. One message each would
@@ -40,6 +40,7 @@ struct Rank {
     is_over_window: bool,
     is_ejected: bool,
     is_stuck: bool,
+    standing: Standing,
     is_unsuited: bool,
     is_far: bool,
     held: usize,
@@ -161,6 +162,7 @@ impl Balancer {
             is_over_window,
             is_ejected: record.is_ejected(now),
             is_stuck: record.is_stuck,
+            standing: record.standing,
             is_unsuited: !self.suits(slot, wish, now),
             is_far: self.health.is_further_than(slot, near),
             held,
@@ -178,7 +180,7 @@ impl Balancer {
     fn suits(&self, slot: Slot, wish: Wish, now: Instant) -> bool {
         match wish {
             Wish::Any => true,
-            Wish::Proven => self[slot].is_proven(now),
+            Wish::Proven => self[slot].is_proven(now) && self[slot].standing == Standing::Delivered,
         }
     }
 

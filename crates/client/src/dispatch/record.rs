@@ -10,8 +10,19 @@ use super::{CAUTION, MARGIN, MIN_TIMEOUT, ROUND, TICK};
 /// One that fails again within this time of its return is ejected for twice as long, up to this.
 const LONGEST_EJECTION: Duration = Duration::from_secs(64);
 
+/// What last became of a transfer that an endpoint alone could bring back. The least is the best.
+///
+/// It does not lapse: with slow blocks, each new try of a censor costs a good part of a deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    Delivered,
+    Untried,
+    Lost,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Record {
+    pub standing: Standing,
     pub window: Window,
     /// It gets nothing before this.
     pub backoff_until: Instant,
@@ -31,6 +42,7 @@ pub(super) struct Record {
 impl Record {
     pub fn new(now: Instant) -> Self {
         Self {
+            standing: Standing::Untried,
             window: Window::INITIAL,
             backoff_until: now,
             is_stuck: false,
@@ -95,6 +107,7 @@ impl Record {
 
     /// It has lost transfers, or called a sound one invalid.
     pub fn lost(&mut self, now: Instant) {
+        self.standing = Standing::Lost;
         self.eject(CAUTION, now);
         self.window.narrow(now);
         self.doubted_until = self.ejected_until + CAUTION;

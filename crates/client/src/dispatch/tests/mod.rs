@@ -6,6 +6,7 @@ mod fleet;
 mod handovers;
 mod health;
 mod plots;
+mod slow_blocks;
 mod spreading;
 mod starvation;
 mod world;
