@@ -93,12 +93,18 @@ pub(crate) fn take_out_of_service(layout: &Layout, validator: u16) -> Result<()>
     Ok(fs::write(layout.home(validator.into()).join(OUT_OF_SERVICE_FILE), "")?)
 }
 
-/// Switches leavers off for good.
+/// Switches leavers off for good, and deletes their history, which would fill a memory disk.
 pub(crate) async fn retire(layout: &Layout, leavers: &[u16]) -> Result<()> {
     leavers.iter().try_for_each(|&leaver| take_out_of_service(layout, leaver))?;
     let homes =
         |&validator: &u16| [false, true].map(|twin| layout.home(Instance { validator, twin }));
-    kill(&leavers.iter().flat_map(homes).collect::<Vec<_>>()).await.map(drop)
+    let homes: Vec<_> = leavers.iter().flat_map(homes).collect();
+    kill(&homes).await?;
+    let folders = homes.into_iter().flat_map(|home| ["data", "archive"].map(|it| home.join(it)));
+    // An overlapping fault may still want a disk to copy or damage.
+    let empty = |it: PathBuf| fs::remove_dir_all(&it).and_then(|()| fs::create_dir(&it));
+    let delete = move || folders.filter(|it| it.exists()).try_for_each(empty);
+    Ok(tokio::task::spawn_blocking(delete).await??)
 }
 
 /// Makes this process die with its parent, also after it has become another program.

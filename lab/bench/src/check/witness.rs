@@ -81,13 +81,15 @@ impl Witness {
             stream::iter(sample).map(|sent| self.look_up(sent)).buffered(QUESTIONS_AT_ONCE);
         let mut record = Record { lookups: lookups.try_collect().await?, ..Record::default() };
         let balance = async |query| self.persist(|| self.validator.balance(query)).await;
-        for entry in self.page(length.saturating_sub(BALANCE_ENTRIES), length).await? {
-            let legs: Vec<_> = entry.transfer.legs().collect();
-            for query in legs.into_iter().flat_map(|leg| {
-                [leg.from, leg.to].map(|wallet| BalanceQuery::latest(wallet, leg.currency))
-            }) {
-                record.balances.push((self.index, balance(query).await?.balance));
-            }
+        let entries = self.page(length.saturating_sub(BALANCE_ENTRIES), length).await?;
+        let legs = entries.iter().flat_map(|entry| entry.transfer.legs());
+        let queries = Vec::from_iter(legs.flat_map(|leg| {
+            [leg.from, leg.to].map(|wallet| BalanceQuery::latest(wallet, leg.currency))
+        }));
+        // Each waits for a poll (C9), and those that wait together share it.
+        let mut answers = stream::iter(queries).map(&balance).buffered(QUESTIONS_AT_ONCE);
+        while let Some(answer) = answers.try_next().await? {
+            record.balances.push((self.index, answer.balance));
         }
         if layout.extras.contains(&Extra::Holds) {
             let queries @ [issuers, ..] =
