@@ -13,8 +13,28 @@ A whole claim's life of 90 s would have needed no more readings, and twice the w
 
 **Cost.** A new group's first payment takes 45 s, and so does that of a copy with a new wallet. A copy with one wallet, and `pay-file`, read its debits every 15 s while they pay, where it was 60 s.
 
-**What is left.** A copy never reads a wallet that it lacks. If B has paid a key, and the caller repeats it with `from` A at a copy that has only A, that pays once the claim has ended.
-A wallet that got its account after the group began has no marker until its first debit has been surveyed, so it is open in the same way for up to a minute.
-So is a group that begins just as the members lower `max_deadline_ahead_ms`.
-All take a database for each copy, and a repeat with another `from`. Markers could list the group's wallets, for every copy to read with its member's pass. That has not been tried.
-`a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it` is marked.
+## A copy never read a wallet that it lacked
+
+If B had paid a key, and the caller repeated it with `from` A at a copy that had only A, that paid once the claim had ended. So did one connector that had lost both B and its database.
+
+**Fix.** Before a copy pays, *links* lead from each of its wallets to all the others: one wallet names all in markers, and all name that one. Every survey follows them, with the member's pass that the feed needs anyway.
+A survey that lacks a link is older than every payment after it, so the claims cover those, and no new wait is needed. With `--group-key`, only that key's links count, so wallets can still part.
+
+| also weighed | why not |
+|---|---|
+| Each wallet names all others | 68,000 markers for 2,000 wallets |
+| The list goes into the group's marker | That is made once, and wallets are added later |
+| A copy that lacks a wallet pays nothing | No wallet could ever be removed |
+
+**Tests.** `a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it` has lost its mark, and is otherwise unchanged. It gives `--group-key` to one copy only, against the manual, so alone it did not show the usual case.
+`also_if_only_a_third_wallet_leads_to_that_one` and `also_if_that_wallet_is_added_to_another_copy_later` do.
+
+**Cost.** One more marker for each wallet, also with `--group-key`. A copy reads every wallet that was ever linked, and one with a single wallet asks its database once more for each payment.
+
+## What is left
+
+- **A copy none of whose wallets had an account when the links were made.** The others link such a wallet when they start, pay from it, or pay after its first debit. Until then the ledger has nothing under it: it keeps no marker without an account (E33). So that copy reads what an unrelated connector would.
+- **`--horizon`** hides older links from a new database. To renew links every day would serve only horizons that the renewing copy knows of.
+- A group that begins just as the members lower `max_deadline_ahead_ms`.
+
+`also_by_a_copy_whose_only_wallet_had_no_account_then` is marked.

@@ -4,31 +4,29 @@
 //! names its group key in a [marker](crate::marker), once and for good, and no copy pays unless all its
 //! wallets name the same. The marker has the key's secret too, encrypted for each of the wallet's keys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidewater_client::{Need, OutboxError, SignError, Signer};
 use tidewater_protocol::{
-    Currency, Digest, NetworkId, PublicKey, Reference, Timestamp, Transfer, TransferId, WalletId,
-    WalletKey,
+    Digest, NetworkId, PublicKey, Reference, Timestamp, Transfer, TransferId, WalletId, WalletKey,
 };
 use tokio::sync::Mutex;
 
 use crate::alone::notice;
+use crate::marker::MAX_AT_ONCE;
 use crate::orders::failure;
 use crate::payer::Failure;
 use crate::{Payer, debits};
-
-/// The most wallets whose markers are read or made at once.
-const MAX_AT_ONCE: usize = 32;
 
 type Secret = Digest;
 
 pub(crate) struct Group {
     /// What the wallets name if none has named any.
     proposal: Secret,
+    is_given: bool,
     agreed: Mutex<Option<Agreed>>,
 }
 
@@ -41,11 +39,20 @@ struct Agreed {
     unmarked_debits: u64,
     /// The time of the survey that counted those.
     counted: Timestamp,
+    /// How many links there were. An accepted loss may take some, and they are then made again.
+    link_count: usize,
 }
 
 impl Agreed {
     fn new(secret: Secret, unmarked: BTreeSet<WalletId>) -> Self {
-        Self { secret, key: key_of(secret), unmarked, unmarked_debits: 0, counted: Timestamp(0) }
+        Self {
+            secret,
+            key: key_of(secret),
+            unmarked,
+            unmarked_debits: 0,
+            counted: Timestamp(0),
+            link_count: 0,
+        }
     }
 }
 
@@ -108,14 +115,16 @@ impl Inherited {
 impl Group {
     /// If the wallets have no group key yet, it is made from this one.
     pub fn proposed_by(key: &Signer, network: NetworkId) -> Result<Self, SignError> {
-        Ok(Self { proposal: secret_of(key, network)?, agreed: None.into() })
+        Ok(Self { proposal: secret_of(key, network)?, is_given: false, agreed: None.into() })
     }
 
-    /// The operator has given this key to every copy, so no marker counts.
+    /// The operator has given this key to every copy, so none that a wallet names counts.
     pub fn given(key: &Signer, network: NetworkId) -> Result<Self, SignError> {
-        let secret = secret_of(key, network)?;
-        let agreed = Agreed::new(secret, BTreeSet::new());
-        Ok(Self { proposal: secret, agreed: Some(agreed).into() })
+        Ok(Self { is_given: true, ..Self::proposed_by(key, network)? })
+    }
+
+    pub fn given_key(&self) -> Option<PublicKey> {
+        self.is_given.then(|| key_of(self.proposal).id())
     }
 
     /// The key for an order of this wallet, or `None` if the wallets agree on none that this copy has.
@@ -133,14 +142,14 @@ impl Group {
                 false => it.unmarked_debits,
             };
             is_due = unmarked_debits != it.unmarked_debits
-                || (it.unmarked.contains(&wallet)
-                    && payer.marker(wallet, &currencies(payer)).await?.is_some());
+                || (it.unmarked.contains(&wallet) && payer.any_marker(wallet).await?.is_some());
         }
-        if is_due {
+        if is_due || agreed.as_ref().is_some_and(|it| payer.surveyor.link_count() < it.link_count) {
             *agreed = Box::pin(self.agree(payer, agreed.as_ref().map(|it| it.secret))).await?;
         }
         if let Some(it) = &mut *agreed {
             (it.unmarked_debits, it.counted) = (unmarked_debits, surveyed.max(it.counted));
+            it.link_count = payer.surveyor.link_count();
         }
         Ok(agreed.as_ref().map(|it| it.key.clone()))
     }
@@ -151,6 +160,9 @@ impl Group {
         known: Option<Secret>,
     ) -> Result<Option<Agreed>, Failure> {
         let (mut secret, mut tried) = (known.unwrap_or(self.proposal), BTreeSet::new());
+        if let Some(key) = self.given_key() {
+            return Ok(Some(Agreed::new(secret, payer.link_wallets(key).await?)));
+        }
         loop {
             let (now, mut unmarked) =
                 (Instant::now(), BTreeSet::from_iter(payer.wallets.keys().copied()));
@@ -172,6 +184,7 @@ impl Group {
             }
             let due = Vec::from_iter(unmarked.difference(&tried).copied());
             if due.is_empty() {
+                unmarked.extend(payer.link_wallets(key.id()).await?);
                 // A wallet that gets its account later must not hold up all the others.
                 if known.is_none() {
                     outlast_lone_copies(payer, &namings).await?;
@@ -221,23 +234,14 @@ async fn naming(
     Ok(Naming::in_marker(wallet, &payer.debit(reference, id).await?.transfer))
 }
 
-/// Says whether the wallet can make a marker. Another copy's may have come first.
+/// Says whether the wallet can make a marker.
 async fn name(payer: &Arc<Payer>, wallet: WalletId, secret: Secret) -> Result<bool, Failure> {
-    let Some(marker) = payer.marker(wallet, &currencies(payer)).await? else { return Ok(false) };
     let key = key_of(secret).id();
-    let secrets =
-        pads(payer, wallet, key).await?.into_iter().map(|pad| format!(" {}", xor(secret, pad)));
-    let made = payer
-        .mark(marker, reference_of(wallet), key.to_string() + &String::from_iter(secrets))
-        .await;
-    if made.status.is_open() {
-        return Err(Failure::Signer(made.reason.unwrap_or_default()));
-    }
-    Ok(true)
-}
-
-fn currencies(payer: &Payer) -> BTreeMap<Currency, u64> {
-    payer.client.network().committee().currencies().iter().map(|it| (it.currency, 0)).collect()
+    let memo = pads(payer, wallet, key).map_ok(|pads| {
+        let secrets = pads.into_iter().map(|pad| format!(" {}", xor(secret, pad)));
+        key.to_string() + &String::from_iter(secrets)
+    });
+    payer.try_to_mark(wallet, reference_of(wallet), memo).await
 }
 
 /// A one-time pad for this group key's secret, from each of the wallet's keys that can make one.

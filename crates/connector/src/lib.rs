@@ -19,6 +19,7 @@ mod group;
 mod grouped;
 mod history;
 mod keys;
+mod links;
 mod marker;
 mod movement;
 mod orders;

@@ -8,9 +8,11 @@ use std::time::Duration;
 use tidewater_client::OutboxError;
 use tidewater_protocol::{Action, Currency, HoldTerms, Leg, Reference, Timestamp, WalletId};
 
-use crate::payer::Claim;
+use crate::payer::{Claim, Failure};
 use crate::{Instruction, Payer, Payment};
 
+/// The most markers that are read or made at once.
+pub(crate) const MAX_AT_ONCE: usize = 32;
 /// It only has to outlast the marker's order.
 const HOLD_LIFE: Duration = Duration::from_hours(24);
 
@@ -61,6 +63,28 @@ impl Payer {
                 seen.or((has_funds && (has_authority || has_limit)).then(|| Marker::Paid(leg(1))));
         }
         Ok(seen)
+    }
+
+    /// The best way in any currency.
+    pub(crate) async fn any_marker(&self, wallet: WalletId) -> Result<Option<Marker>, OutboxError> {
+        let committee = self.client.network().committee();
+        let due = committee.currencies().iter().map(|it| (it.currency, 0)).collect();
+        self.marker(wallet, &due).await
+    }
+
+    /// Says whether the wallet can make a marker. Another copy's may have come first.
+    pub(crate) async fn try_to_mark(
+        self: &Arc<Self>,
+        wallet: WalletId,
+        reference: Reference,
+        memo: impl Future<Output = Result<String, Failure>>,
+    ) -> Result<bool, Failure> {
+        let Some(marker) = self.any_marker(wallet).await? else { return Ok(false) };
+        let made = self.mark(marker, reference, memo.await?).await;
+        if made.status.is_open() {
+            return Err(Failure::Signer(made.reason.unwrap_or_default()));
+        }
+        Ok(true)
     }
 
     /// Makes a marker. It is among the debits if it is `applied` or `rejected`.

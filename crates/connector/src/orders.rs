@@ -1,7 +1,7 @@
 //! The outbox's tables. The rules by which it pays once are the client's.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock};
 
 use async_trait::async_trait;
 use sqlx::any::AnyRow;
@@ -58,7 +58,8 @@ impl Applied {
 
 pub(crate) struct Orders {
     pub store: Store,
-    wallets: HashSet<WalletId>,
+    /// Those that share their references: the copy's own, and those to which links lead.
+    wallets: RwLock<HashSet<WalletId>>,
     vetoes: Mutex<HashSet<TransferId>>,
     filing: Grouped<(Name, Attempt), Option<Filed>>,
     finding: Grouped<Name, Option<Applied>>,
@@ -78,13 +79,25 @@ impl Orders {
         let [filer, finder, noter, reader] = [(); 4].map(|()| store.clone());
         Self {
             store,
-            wallets,
+            wallets: wallets.into(),
             vetoes: Mutex::default(),
             filing: Grouped::new(move |orders| file(filer.clone(), orders)),
             finding: Grouped::new(move |names| find_applied(finder.clone(), names)),
             noting: Grouped::new(move |rows| note_applied(noter.clone(), rows)),
             debits: Grouped::new(move |all| debits::find(reader.clone(), all)),
         }
+    }
+
+    pub fn wallets(&self) -> Vec<WalletId> {
+        self.wallets.read().expect("nothing panics with it").iter().copied().collect()
+    }
+
+    pub fn has_wallet(&self, wallet: WalletId) -> bool {
+        self.wallets.read().expect("nothing panics with it").contains(&wallet)
+    }
+
+    pub fn add_wallets(&self, wallets: &[WalletId]) {
+        self.wallets.write().expect("nothing panics with it").extend(wallets);
     }
 
     pub async fn applied(&self, reference: Reference) -> Result<Option<Applied>, OutboxError> {
@@ -163,7 +176,7 @@ impl OutboxStorage for Orders {
     }
 
     fn share_references(&self, one: WalletId, other: WalletId) -> bool {
-        self.wallets.contains(&one) && self.wallets.contains(&other)
+        self.has_wallet(one) && self.has_wallet(other)
     }
 
     async fn cursors(&self, wallet: WalletId) -> Result<Cursors, OutboxError> {

@@ -146,8 +146,7 @@ impl Payer {
 
     /// Connectors with other wallets may share the database. One without a key answers for them all.
     fn is_ours(&self, transfer: &Transfer) -> bool {
-        self.wallets.is_empty()
-            || transfer.signers().any(|it| self.wallets.contains_key(&it.wallet))
+        self.wallets.is_empty() || transfer.signers().any(|it| self.orders.has_wallet(it.wallet))
     }
 
     fn describe(&self, it: &Applied) -> Payment {

@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::alone::Alone;
 use crate::group::{Group, Inherited};
 use crate::keys::Keys;
+use crate::links::LinkReader;
 use crate::orders::{Applied, Orders};
 use crate::payment::Denial;
 use crate::survey::Surveyor;
@@ -130,11 +131,14 @@ impl Payer {
         };
         let wallets =
             grouped.into_iter().map(|(wallet, it)| (wallet, Keys::new(it.into_values().collect())));
-        let orders = Arc::new(Orders::new(store.clone(), all.iter().copied().collect()));
+        let orders = Arc::new(Orders::new(store, all.iter().copied().collect()));
         let outbox = Outbox::with_storage(client.clone(), orders.clone());
         let outbox = options.horizon.into_iter().fold(outbox, Outbox::with_horizon);
         let outbox = options.heeded.into_iter().fold(outbox, Outbox::heeding);
-        let surveyor = Surveyor::new(outbox.clone(), store, all);
+        let has_copies = options.has_copies || group.is_some();
+        let link_reader = (has_copies && !all.is_empty())
+            .then(|| LinkReader::new(client.clone(), group.as_ref().and_then(Group::given_key)));
+        let surveyor = Surveyor::new(outbox.clone(), orders.clone(), all, link_reader);
         let (wallets, open) = (wallets.collect(), Semaphore::new(MAX_OPEN).into());
         let payer = Arc::new(Self {
             client,
@@ -143,7 +147,7 @@ impl Payer {
             wallets,
             group,
             alone: Alone::default(),
-            has_copies: options.has_copies,
+            has_copies,
             surveyor,
             open,
         });
@@ -223,7 +227,7 @@ impl Payer {
         let Some(claim) = self.claim(wallet, &order).boxed().await? else {
             return self.deny(&order, Denial::Refused(None, NO_COMMON_GROUP_KEY.into())).await;
         };
-        if self.group.is_some() {
+        if self.has_copies {
             // A survey must not use up the order's time.
             self.surveyor.prepare(dated().await.deadline).await?;
         }
@@ -264,7 +268,7 @@ impl Payer {
         transfer: &Transfer,
     ) -> Result<Option<Signer>, Failure> {
         let deadline = transfer.deadline();
-        if self.group.is_some()
+        if self.has_copies
             && let Some(id) =
                 self.surveyor.paid(transfer.reference(), Need::Until(deadline)).await?
         {

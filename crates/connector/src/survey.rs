@@ -2,17 +2,20 @@
 //!
 //! One survey of all the wallets serves as long as an outbox's reading of one does: what is paid after
 //! it, the group key has claimed (E32). So a payment costs the same however many wallets there are.
+//! It also reads the wallets to which [links](crate::links) lead.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Need, Outbox, OutboxError, ReadError};
+use tidewater_client::{DebitReading, Need, Outbox, OutboxError, ReadError};
 use tidewater_protocol::{Digest, Reference, Timestamp, TransferId, WalletId, codec};
 
 use crate::grouped::Grouped;
-use crate::orders::failure;
-use crate::{RETRY_DELAY, Store, debits};
+use crate::links::{LinkReader, Links};
+use crate::orders::{Orders, failure};
+use crate::{RETRY_DELAY, debits};
 
 /// The most wallets that are read at once.
 const MAX_READINGS: usize = 64;
@@ -23,8 +26,10 @@ const MAX_WAITS: usize = 12;
 
 pub(crate) struct Surveyor {
     outbox: Outbox,
-    store: Store,
+    orders: Arc<Orders>,
     wallets: Vec<WalletId>,
+    link_reader: Option<LinkReader>,
+    links: Mutex<Arc<Links>>,
     /// Stands for these wallets in the database, which copies with other wallets may share.
     name: Digest,
     finding: Grouped<Reference, (Option<TransferId>, Option<Timestamp>)>,
@@ -42,11 +47,19 @@ struct Survey {
 }
 
 impl Surveyor {
-    pub fn new(outbox: Outbox, store: Store, wallets: Vec<WalletId>) -> Arc<Self> {
-        let (name, reader) = (Digest::sha256(&codec::encode(&wallets)), store.clone());
+    pub fn new(
+        outbox: Outbox,
+        orders: Arc<Orders>,
+        wallets: Vec<WalletId>,
+        link_reader: Option<LinkReader>,
+    ) -> Arc<Self> {
+        let group_key = link_reader.as_ref().and_then(|it| it.group_key);
+        let name = Digest::sha256(&codec::encode(&(&wallets, group_key)));
+        let reader = orders.store.clone();
         let finding = Grouped::new(move |all| debits::find_surveyed(reader.clone(), name, all));
-        let (last, last_failure) = Default::default();
-        Self { outbox, store, wallets, name, finding, last, last_failure }.into()
+        let (links, last, last_failure) = Default::default();
+        Self { outbox, orders, wallets, link_reader, links, name, finding, last, last_failure }
+            .into()
     }
 
     /// The transfer that has used up the reference.
@@ -75,6 +88,15 @@ impl Surveyor {
             tokio::spawn(async move { surveyor.meet(Need::Until(later)).await });
         }
         Ok(survey.through)
+    }
+
+    pub async fn links(&self, need: Need) -> Result<Arc<Links>, OutboxError> {
+        self.meet(need).await.map(|_| self.last_links().clone())
+    }
+
+    /// How many links the last survey has found.
+    pub fn link_count(&self) -> usize {
+        self.last_links().count()
     }
 
     /// Waits for a survey that has every debit up to this time of the ledger's.
@@ -113,13 +135,35 @@ impl Surveyor {
 
     async fn survey(&self) -> Result<Survey, OutboxError> {
         let began = Instant::now();
-        let readings = stream::iter(self.wallets.clone()).map(|it| self.outbox.read_debits(it));
-        let readings: Vec<_> = readings.buffer_unordered(MAX_READINGS).try_collect().await?;
+        let (readings, links) = self.read_all().await?;
         let through = readings.iter().map(|it| it.through).min().unwrap_or_default();
         let serves_until = readings.iter().map(|it| it.serves_until).min().unwrap_or_default();
-        let is_stored = debits::note_survey(&self.store, self.name, through, &readings).await;
+        let is_stored =
+            debits::note_survey(&self.orders.store, self.name, through, &readings).await;
         let survey = is_stored.map_err(failure)?.then_some(Survey { began, through, serves_until });
-        survey.ok_or(ReadError::Unconfirmed.into())
+        survey.inspect(|_| *self.last_links() = links.into()).ok_or(ReadError::Unconfirmed.into())
+    }
+
+    async fn read_all(&self) -> Result<(Vec<Arc<DebitReading>>, Links), OutboxError> {
+        let (mut readings, mut read, mut due) =
+            (Vec::new(), BTreeSet::new(), self.orders.wallets());
+        loop {
+            read.extend(due.iter().copied());
+            let more = stream::iter(due).map(|it| self.outbox.read_debits(it));
+            readings.extend(more.buffer_unordered(MAX_READINGS).try_collect::<Vec<_>>().await?);
+            let Some(reader) = &self.link_reader else { return Ok((readings, Links::default())) };
+            let links = reader.read(&self.orders).await?;
+            let reached = links.graph(reader.group_key).reach(&self.wallets);
+            due = reached.difference(&read).copied().collect();
+            if due.is_empty() {
+                return Ok((readings, links));
+            }
+            self.orders.add_wallets(&due);
+        }
+    }
+
+    fn last_links(&self) -> MutexGuard<'_, Arc<Links>> {
+        self.links.lock().expect("nothing panics with it")
     }
 
     fn last(&self) -> MutexGuard<'_, Option<Survey>> {

@@ -408,7 +408,7 @@ fn a_database_that_goes_back_under_a_running_connector_costs_no_credit_and_no_se
     let paid = pay("A", alice, "1");
     // For this answer it reads the statement, and so knows of that payment.
     assert_eq!(connector.call("payments?reference=B", None).0, 404);
-    eventually("it has followed", || is_at(4));
+    eventually("it has followed", || is_at(6));
 
     restore("--section=pre-data");
     assert_eq!(pay("B", alice, "2").0, 503);
@@ -417,7 +417,7 @@ fn a_database_that_goes_back_under_a_running_connector_costs_no_credit_and_no_se
     assert_eq!(pay("A", carol, "1").0, 409);
     assert_eq!(pay("A", alice, "1"), paid);
     assert_eq!(pay("B", alice, "2").1["status"], "applied");
-    eventually("it has followed again", || is_at(5));
+    eventually("it has followed again", || is_at(7));
     assert_eq!(amounts_of(&connector.movements("reference=B")), ["2.00"]);
     assert_eq!(pay("B", carol, "2").0, 409);
 }

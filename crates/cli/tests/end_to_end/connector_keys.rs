@@ -115,8 +115,65 @@ fn a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it() {
     let before = balance(&folder);
     assert_eq!(both.order("payments", "INV-42", payment(&folder, other)).0, 200);
     start(&folder, &[common], "").order("payments", "INV-42", payment(&folder, common));
-    let paid = balance(&folder) - before;
-    tidewater_testkit::expect_failure("once-2", "left: 200", || assert_eq!(paid, 100));
+    assert_eq!(balance(&folder) - before, 100);
+}
+
+/// Pays Bob with no group key, which is how a payment stands once that key's claim has ended.
+fn pay_unclaimed(folder: &Folder, from: &str, key: &str) {
+    folder
+        .run(&format!("--json send --from {from} --to {BOB} --amount 1 --reference {key}"))
+        .json(0);
+}
+
+#[test]
+fn also_if_only_a_third_wallet_leads_to_that_one() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [common, one, other] = &wallets(&folder);
+    std::thread::scope(|scope| {
+        for own in [one, other] {
+            let (copy, body) = (start(&folder, &[common, own], ""), payment(&folder, own));
+            scope.spawn(move || assert_eq!(copy.order("payments", own, body).0, 200));
+        }
+    });
+    pay_unclaimed(&folder, one, "INV-42");
+    let copy = start(&folder, &[other], "");
+    assert_eq!(copy.order("payments", "INV-42", payment(&folder, other)).0, 409);
+    assert_eq!(copy.call("payments?reference=INV-42", None).1["status"], "applied");
+    assert_eq!(copy.order("payments", "INV-43", payment(&folder, other)).0, 200);
+    let apart = start(&folder, &[other], &format!("--group-key {BOB}"));
+    assert_eq!(apart.order("payments", "INV-42", payment(&folder, other)).0, 200);
+}
+
+#[test]
+fn also_if_that_wallet_is_added_to_another_copy_later() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [common, added] = &wallets(&folder);
+    let alone = start(&folder, &[common], "--group-key 0.key");
+    assert_eq!(alone.order("payments", "FIRST", payment(&folder, common)).0, 200);
+    let both = start(&folder, &[common, added], "--group-key 0.key");
+    assert_eq!(both.order("payments", "CLAIMED", payment(&folder, added)).0, 200);
+    pay_unclaimed(&folder, added, "OLD");
+    let repeat = |key| alone.order("payments", key, payment(&folder, common)).0;
+    assert_eq!(["CLAIMED", "OLD"].map(repeat), [409; 2]);
+}
+
+#[test]
+fn also_by_a_copy_whose_only_wallet_had_no_account_then() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [late] = &empty_wallets(&folder);
+    let before = balance(&folder);
+    let both = start(&folder, &[ALICE, late], "--group-key 0.key");
+    assert_eq!(both.order("payments", "INV-42", payment(&folder, ALICE)).0, 200);
+    drop(both);
+    crate::feed::pay(&folder, late, "200");
+    // Nothing but the claim keeps it from paying a key that it does not know, and that ends after 90 s.
+    let found =
+        start(&folder, &[late], "--group-key 0.key").call("payments?reference=INV-42", None);
+    assert_eq!(balance(&folder) - before, 100);
+    tidewater_testkit::expect_failure("once-2", "left: 404", || assert_eq!(found.0, 200));
 }
 
 #[test]
