@@ -6,11 +6,15 @@
 
 **Cause.** The fix of [paying-6](paying-6-a-loss-undoes-a-rejection.md) filed a rejection only where an outbox's own call told it, and each store of a folder looked only at itself.
 
-**Fix.** The command's two stores heed each other's told rejections.
+**Fix.** One function files a told rejection, in every store of a folder, so the Python and Java outboxes see those of `pay-file`. The connector and `pay-file` call it for each rejection that they take from the debits.
+`submit` and `receipt get` take `--outbox`, and call it if that very order is the folder's latest. A stranger's transfer leaves no file, and an old rejection cannot cover a later payment.
 
-**Test.** `test_nor_does_pay_file_pay_what_its_folder_has_called_rejected`.
+The connector's 409, its `GET` and the results of `pay-file` now say that a loss has undone the rejection. They spoke of "other contents" and "expired".
 
-**Cost.** None.
+**Tests.** `test_nor_is_one_that_only_submit_a_look_up_or_pay_file_has_told`, through all three outboxes, `test_nor_does_pay_file_pay_what_its_folder_has_called_rejected`, and `a_rejection_that_a_copy_has_only_looked_up_outlasts_a_loss`.
 
-**Still open,** for lack of time. `submit` has no outbox. The connector and `pay-file` answer from the debits without filing. The Python and Java outboxes do not read the database of `pay-file`. `test_nor_is_one_that_only_submit_has_told` is expected to fail.
-The connector's 409 for an undone rejection also speaks of "other contents", and its `GET` says `expired`.
+**Cost.** Two synced files for each row that `pay-file` calls rejected, also in a dry run. A `GET` of a rejection writes once.
+
+**Still open** if the teller cannot write to the outbox: `curl`, a bare client, another machine, an earlier release, or `submit` with another folder. `submit` and `receipt get` only warn of a folder that they cannot write, since it may be another user's.
+No outbox can mend that. After the loss, it and the ledger are the same whether the order was rejected, applied or never sent. In the last two cases the repeat must be paid.
+`test_nor_is_one_that_a_program_without_the_outbox_has_told` is marked.

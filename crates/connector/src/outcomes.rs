@@ -4,8 +4,8 @@
 use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Filed, Need, OutboxError, ReadError, Resolution};
-use tidewater_protocol::{Action, Reference, Transfer, TransferId};
+use tidewater_client::{Filed, Need, Outbox, OutboxError, ReadError, Resolution};
+use tidewater_protocol::{Action, Outcome, Reference, Transfer, TransferId};
 use tokio::sync::Semaphore;
 
 use crate::orders::Applied;
@@ -27,9 +27,10 @@ impl Payer {
         if let Some(it) = self.recall(reference).await? {
             return Ok(Ok(self.describe(&it)));
         }
-        let Some(Filed { order, is_early, .. }) = self.orders.latest(reference).await? else {
+        let Some(filed) = self.orders.latest(reference).await? else {
             return Ok(self.user_of(reference, None).await?.map(|it| self.describe(&it)));
         };
+        let (was_told, Filed { order, is_early, .. }) = (filed.was_told(), filed);
         let denial = match self.client.lookup(&order).await? {
             Resolution::Settled(transfer, receipt) => {
                 let is_final = is_early || self.client.uses_up_reference(&transfer, &receipt);
@@ -39,6 +40,7 @@ impl Payer {
                     denial => denial,
                 }
             }
+            Resolution::Expired(_) if was_told => Some(Denial::Undone(order.id())),
             Resolution::Expired(_) => Some(Denial::Expired(order.id())),
             Resolution::Absent | Resolution::Pending => None,
         };
@@ -61,12 +63,13 @@ impl Payer {
             let mut found = None;
             if let Some(id) = self.outbox.paid(wallet, reference, now).await? {
                 let _turn = lookups.acquire().await;
-                found = match self.orders.applied(reference).await? {
-                    Some(it) if it.transfer.id() == id => Some(it),
+                let user = match self.orders.applied(reference).await? {
+                    Some(it) if it.transfer.id() == id => it,
                     // Without an outbox, a wallet can pay a reference more than once. Ours counts then.
-                    Some(it) => Some(self.fetch(it.transfer.id()).await?),
-                    None => Some(self.fetch(id).await?),
+                    Some(it) => self.fetch(it.transfer.id()).await?,
+                    None => self.fetch(id).await?,
                 };
+                found = Some(self.tell(user).await?);
             } else if let Some(Filed { order, is_early, .. }) = unlisted.get(&reference)
                 && let _turn = lookups.acquire().await
                 && let Resolution::Settled(sent, receipt) =
@@ -91,7 +94,7 @@ impl Payer {
         action: Option<&Action>,
     ) -> Result<Result<Applied, Unused>, OutboxError> {
         if let Some(id) = self.surveyor.paid(reference, Need::After(Instant::now())).await? {
-            return self.debit(reference, id).await.map(Ok);
+            return self.tell(self.debit(reference, id).await?).await.map(Ok);
         }
         if let Some(&(Action::Settle { hold, .. } | Action::Release { hold, .. })) = action
             && let hold = Box::pin(self.client.find_hold(hold)).await?
@@ -104,6 +107,22 @@ impl Payer {
             return Ok(Ok(Applied::new(it.transfer, &receipt)));
         }
         Ok(Err(Unused(())))
+    }
+
+    /// Readies a debit for a caller. A rejection is filed first, and a veto gives way to what it stands for.
+    pub(crate) async fn tell(&self, debit: Applied) -> Result<Applied, OutboxError> {
+        if debit.outcome == Outcome::Applied {
+            return Ok(debit);
+        }
+        Box::pin(self.outbox.note_rejection(&debit.transfer)).await?;
+        if Outbox::is_veto(&debit.transfer)
+            && let Some(Filed { order, is_early: true, .. }) =
+                self.orders.latest(debit.transfer.reference()).await?
+            && let Resolution::Settled(sent, receipt) = Box::pin(self.client.lookup(&order)).await?
+        {
+            return Ok(Applied::new(sent, &receipt));
+        }
+        Ok(debit)
     }
 
     /// The order that the database calls applied, if the log still has it.

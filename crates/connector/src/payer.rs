@@ -352,10 +352,11 @@ impl Payer {
             Err(Failure::Outbox(OutboxError::Unpaid(it))) => {
                 Denial::Refused(Some(it.0.id()), it.1.entry().outcome.to_string())
             }
-            Err(Failure::Outbox(OutboxError::ReferenceInUse(id) | OutboxError::Undone(id))) => {
-                Denial::InUse(id)
+            Err(Failure::Outbox(OutboxError::ReferenceInUse(id))) => Denial::InUse(id),
+            Err(Failure::Outbox(OutboxError::Undone(id))) => Denial::Undone(id),
+            Err(Failure::Paid(id)) => {
+                return Ok(self.tell(self.fetch(id).await?).await?.answer(order));
             }
-            Err(Failure::Paid(id)) => return Ok(self.fetch(id).await?.answer(order)),
             // The order that is in the way may never have been signed, since the key was paid.
             Err(contest @ Failure::Outbox(OutboxError::Contested(_))) => {
                 let user = Box::pin(self.user_of(order.reference, Some(&order.action))).await?;

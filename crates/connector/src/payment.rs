@@ -14,7 +14,8 @@ const DUPLICATE: &str = "a connector that has a wallet in common with this one h
 
 /// Only `applied` has moved money. After `rejected`, correct the cause and use a new reference.
 /// After `expired` or `pending`, repeat the call. After `refused`, correct it and keep the reference.
-/// `conflict` means that the reference belongs to an order with other contents.
+/// `conflict` means that the reference belongs to an order with other contents, or to a rejected one
+/// whose receipt an accepted loss has undone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "they are explained together")]
@@ -66,6 +67,7 @@ pub(crate) enum Denial {
     Expired(TransferId),
     Refused(Option<TransferId>, String),
     InUse(TransferId),
+    Undone(TransferId),
 }
 
 impl Denial {
@@ -114,6 +116,9 @@ impl Payment {
             Denial::Refused(id, why) => Self::without_receipt(Status::Refused, id, why),
             Denial::InUse(id) => {
                 Self::without_receipt(Status::Conflict, Some(id), OutboxError::ReferenceInUse(id))
+            }
+            Denial::Undone(id) => {
+                Self::without_receipt(Status::Conflict, Some(id), OutboxError::Undone(id))
             }
         }
     }

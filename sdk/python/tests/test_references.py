@@ -18,7 +18,7 @@ from conftest import BINARY, Localnet, claim_ports
 from expected_failure import expect_failure
 from payers import PROVIDER, Payer, for_each_sdk
 
-from tidewater import Genesis, Outbox, reference
+from tidewater import Genesis, Outbox, Transfer, reference
 from tidewater.transfer import claiming
 
 TOO_MUCH = 150_000_000
@@ -186,8 +186,21 @@ def test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections(version
     amend(version_5, "raise", "--raise-version", "6")
     for_each_sdk(version_5, after)
     assert pay_file("NEXT", "500") == 0
+    assert pay_file("ROW", "0.01") == 3
+    assert "below_reserve" in (version_5.folder / "out.csv").read_text()
     shutil.rmtree(version_5.folder / "file")
     assert pay_file("ROW", "0.01") == 3
+
+
+def test_an_issuer_is_told_why_it_can_make_no_veto(version_5):
+    payer = Payer(version_5, "command", "issuer")
+    payer.to = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
+    early = file_early(payer, "R", 1, 50).signed_by(payer.wallet)
+    assert not version_5.client().submit(early).applied
+    amend(version_5, "raise", "--raise-version", "6")
+    words = f"send --from {ISSUER} --to {payer.to} --amount 5 --reference NEXT --outbox command"
+    ended = subprocess.run([BINARY, *words.split()], cwd=version_5.folder, capture_output=True)
+    assert (ended.returncode, b"which it does not issue" in ended.stderr) == (0, True), ended.stderr
 
 
 def test_no_veto_is_made_of_what_has_been_paid_in_another_way(version_5):
@@ -487,20 +500,53 @@ def test_a_rejection_that_a_loss_has_undone_is_not_paid(start):
         for_each_sdk(localnet, after)
 
 
-def test_nor_is_one_that_only_submit_has_told(start):
-    def pay(localnet):
-        keys = "--from localnet/wallets/alice.key --to localnet/wallets/bob.key"
-        signed = localnet.run(*f"send {keys} --amount 1500000 --reference R --sign-only".split())
-        return subprocess.run([BINARY, "submit", signed], cwd=localnet.folder).returncode
+def exit_code(localnet, words):
+    return subprocess.run([BINARY, *words.split()], cwd=localnet.folder).returncode
+
+
+def sign_only(payer, name):
+    words = f"send --from {payer.key} --to {payer.to} --amount 1500000 --outbox {payer.sdk}"
+    return json.loads(payer.localnet.run(*f"--json {words} --reference {name} --sign-only".split()))
+
+
+def test_nor_is_one_that_only_submit_a_look_up_or_pay_file_has_told(start):
+    def before(payer):
+        outbox = f"--outbox {payer.sdk}"
+        assert exit_code(localnet, f"submit {sign_only(payer, 'SENT')['bytes']} {outbox}") == 3
+        signed = sign_only(payer, "SOUGHT")
+        assert exit_code(localnet, f"submit {signed['bytes']} --outbox elsewhere") == 3
+        assert exit_code(localnet, f"receipt get {signed['id']} {outbox}") == 3
+        assert payer.pay("ROW", TOO_MUCH, outbox=f"{payer.sdk}-rival") == "rejected"
+        rows = localnet.folder / f"{payer.sdk}.csv"
+        rows.write_text(f"to,amount,reference\n{payer.to},1500000.00,ROW\n")
+        words = f"pay-file {rows.name} --from {payer.key} --dry-run {outbox}"
+        assert "row 2 was rejected" in localnet.run(*words.split())
+
+    def after(payer):
+        fund(localnet, payer.key, "6000000")
+        answers = [payer.pay(it, TOO_MUCH) for it in ("SENT", "SOUGHT", "ROW")]
+        assert answers == ["referenceinuse"] * 3
 
     with start() as localnet:
-        assert pay(localnet) == 3
+        for_each_sdk(localnet, before)
+        assert not (localnet.folder / "elsewhere").exists()
         os.kill(localnet.processes[0], signal.SIGKILL)
     accept_loss(localnet)
     with start() as localnet:
-        fund(localnet, "localnet/wallets/alice.key")
+        for_each_sdk(localnet, after)
+
+
+def test_nor_is_one_that_a_program_without_the_outbox_has_told(start):
+    with start() as localnet:
+        payer = Payer(localnet, "command", "alice")
+        signed = Transfer.parse(sign_only(payer, "R")["bytes"])
+        assert not localnet.client().submit(signed).applied
+        os.kill(localnet.processes[0], signal.SIGKILL)
+    accept_loss(localnet)
+    with start() as localnet:
+        fund(localnet, payer.key)
         with expect_failure("again-2", "it is paid"):
-            assert all(pay(localnet) != 0 for _ in range(2)), "it is paid"
+            assert payer.pay("R", TOO_MUCH) != "applied", "it is paid"
 
 
 def test_nor_does_pay_file_pay_what_its_folder_has_called_rejected(localnet):

@@ -9,6 +9,7 @@ pub mod evidence;
 pub mod hold;
 pub mod hold_status;
 pub mod node;
+pub mod outbox_folder;
 pub mod pass;
 pub mod pay;
 pub mod payment;

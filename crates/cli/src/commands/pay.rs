@@ -8,6 +8,7 @@ use tidewater_api::json;
 use tidewater_protocol::{Action, Currency, Leg, Transfer, WalletId};
 
 use super::approvers::Approvers;
+use super::outbox_folder::OutboxFolder;
 use super::payment::{self, Source};
 use super::receipt::Keep;
 use super::terms::{self, Terms};
@@ -85,6 +86,8 @@ pub struct Submit {
     #[command(flatten)]
     keep: Keep,
     #[command(flatten)]
+    outbox: OutboxFolder,
+    #[command(flatten)]
     connection: Connection,
 }
 
@@ -94,6 +97,7 @@ impl Submit {
         let missing: Vec<_> = transfer.missing_signers().map(payment::name).collect();
         ensure!(missing.is_empty(), "it still needs the signature of {}", missing.join(" and "));
         let verdict = terms::submit(&client, self.connection.genesis(), transfer).await;
+        self.outbox.note(&verdict, &client, &self.connection).await;
         self.keep.conclude(verdict, &client, output)
     }
 }

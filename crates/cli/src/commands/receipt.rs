@@ -9,6 +9,7 @@ use serde_json::json;
 use tidewater_client::{Client, FullId, Resolution, SavedHandovers, SubmitError, sent_ids};
 use tidewater_protocol::{Genesis, ReceiptError};
 
+use super::outbox_folder::OutboxFolder;
 use super::verdict::Verdict;
 use crate::connection::{Chain, Connection};
 use crate::files;
@@ -28,6 +29,8 @@ pub enum Receipt {
         wait: bool,
         #[command(flatten)]
         keep: Keep,
+        #[command(flatten)]
+        outbox: OutboxFolder,
         #[command(flatten)]
         connection: Connection,
     },
@@ -59,11 +62,14 @@ pub enum Receipt {
 impl Receipt {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         match self {
-            Self::Get { id, wait, keep, connection } => {
+            Self::Get { id, wait, keep, outbox, connection } => {
                 let (genesis, client) = connection.open().await?;
                 let id = sent_ids::complete(connection.genesis(), id);
                 match get(id, wait, &client).await? {
-                    Some(verdict) => keep.conclude(verdict, &client, output),
+                    Some(verdict) => {
+                        outbox.note(&verdict, &client, &connection).await;
+                        keep.conclude(verdict, &client, output)
+                    }
                     None => absent(&genesis, output),
                 }
             }

@@ -1,9 +1,6 @@
 //! The options that every payment has, and the one way in which an order is signed and sent.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
@@ -12,65 +9,17 @@ use tidewater_client::{
     Client, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
     hold_life, sent_ids, unsigned,
 };
-use tidewater_connector::Store;
 use tidewater_protocol::{
-    Currency, CurrencyRules, Order, Position, Receipt, Reference, Transfer, TransferError,
-    Verified, WalletId,
+    Currency, CurrencyRules, Order, Receipt, Reference, Transfer, TransferError, Verified,
 };
 
+use super::outbox_folder::OutboxOptions;
 use super::verdict::Verdict;
 use crate::connection::Connection;
-use crate::files;
 use crate::output::{self, Ending, MayBePaid};
 
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
-
-#[derive(Args, Default)]
-pub struct OutboxFolder {
-    /// The folder that remembers which references are used [default: `outbox`, beside genesis].
-    #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
-    outbox: Option<PathBuf>,
-    /// Read only the wallet's debits of this last stretch of time, such as `35d`. An older reference
-    /// is then paid again if the folder lacks it. `pay-file` always reads all [default: all debits].
-    #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
-    #[arg(value_parser = humantime::parse_duration)]
-    horizon: Option<Duration>,
-}
-
-impl OutboxFolder {
-    pub fn open(&self, client: &Client, connection: &Connection) -> Outbox {
-        let outbox = Outbox::new(client.clone(), self.path(connection));
-        self.horizon.into_iter().fold(outbox, Outbox::with_horizon)
-    }
-
-    pub fn path(&self, connection: &Connection) -> PathBuf {
-        self.outbox.clone().unwrap_or_else(|| connection.outbox())
-    }
-
-    fn database(&self, client: &Client, connection: &Connection, wallet: WalletId) -> PathBuf {
-        self.path(connection)
-            .join(format!("{}-{wallet}.db", client.network().committee().network()))
-    }
-
-    /// The database in which `pay-file` keeps a wallet's orders.
-    pub async fn store(
-        &self,
-        client: &Client,
-        connection: &Connection,
-        wallet: WalletId,
-    ) -> anyhow::Result<Store> {
-        let (folder, network) = (self.path(connection), client.network().committee().network());
-        let path = std::path::absolute(self.database(client, connection, wallet))?;
-        let create = || File::options().append(true).create(true).mode(files::PRIVATE).open(&path);
-        let made =
-            fs::create_dir_all(&folder).and_then(|()| create()).and_then(|_| files::sync(&path));
-        made.with_context(|| format!("cannot keep the orders in {}", folder.display()))?;
-        let escaped = path.to_str().context("the outbox's path is not UTF-8")?.replace('%', "%25");
-        let url = format!("sqlite:{}", escaped.replace('?', "%3F").replace('#', "%23"));
-        Ok(Store::open(&url, network, Position(0)).await?)
-    }
-}
 
 #[derive(Args, Default)]
 pub struct Terms {
@@ -80,7 +29,7 @@ pub struct Terms {
     #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or(Reference::FAULTS))]
     pub reference: Option<Reference>,
     #[command(flatten)]
-    folder: OutboxFolder,
+    options: OutboxOptions,
     /// Free text, of up to 4,096 bytes. Every member can read it, and it is kept for ever.
     #[arg(long)]
     pub memo: Option<String>,
@@ -122,15 +71,14 @@ impl Terms {
         if self.reference.is_none() {
             return Ok(None);
         }
-        let mut outbox = self.folder.open(client, connection);
-        for wallet in BTreeSet::from_iter(order.signers.iter().map(|it| it.wallet)) {
-            if self.folder.database(client, connection, wallet).exists() {
-                let store =
-                    self.folder.store(client, connection, wallet).await.context(MayBePaid)?;
-                outbox = outbox.heeding(store.outbox(client.clone(), wallet));
-            }
-        }
-        Ok(Some(outbox))
+        let (outbox, signers) =
+            (self.options.open(client, connection), order.signers.iter().copied());
+        self.options
+            .folder
+            .heed(outbox, client, connection, signers)
+            .await
+            .context(MayBePaid)
+            .map(Some)
     }
 }
 

@@ -149,6 +149,13 @@ impl Verdict {
         settled.or(self.expired.as_ref().map(|proof| (proof.statement.id, None)))
     }
 
+    /// Its transfer and its receipt, if it is told as rejected.
+    pub fn rejection(&self) -> Option<(Transfer, &Receipt)> {
+        let transfer =
+            self.answer.transfer.as_ref().filter(|_| self.ending() == Ending::Rejected)?;
+        parse_transfer(transfer).ok().zip(self.answer.receipt.as_ref())
+    }
+
     pub fn is_final(&self) -> bool {
         self.answer.receipt.is_some() || self.expired.is_some()
     }

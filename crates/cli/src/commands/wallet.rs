@@ -11,8 +11,9 @@ use tidewater_protocol::{Action, Currency, Leg, Outcome, PublicKey, Reference, S
 
 use super::account::Account;
 use super::approvers::Approvers;
+use super::outbox_folder::OutboxOptions;
 use super::policy::SetPolicy;
-use super::terms::{self, OutboxFolder, Terms};
+use super::terms::{self, Terms};
 use super::verdict::Verdict;
 use crate::connection::Connection;
 use crate::describe;
@@ -234,7 +235,7 @@ pub struct Open {
     #[arg(long, default_value = "USD")]
     currency: Currency,
     #[command(flatten)]
-    folder: OutboxFolder,
+    outbox: OutboxOptions,
     #[command(flatten)]
     connection: Connection,
 }
@@ -298,7 +299,7 @@ impl Open {
     async fn fund(&self, client: &Client, funder: &KeyFile, leg: Leg) -> anyhow::Result<Verdict> {
         client.read_with(funder.wallet, &funder.key)?;
         let (outbox, mut name) =
-            (self.folder.open(client, &self.connection), format!("open {}", leg.to));
+            (self.outbox.open(client, &self.connection), format!("open {}", leg.to));
         loop {
             let mut order =
                 client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] }).await;

@@ -21,7 +21,7 @@ use tidewater_protocol::{Committee, Currency};
 use tidewater_sheet::{Layout, Row};
 
 use self::run::Run;
-use crate::commands::terms::OutboxFolder;
+use crate::commands::outbox_folder::OutboxOptions;
 use crate::connection::Connection;
 use crate::output::{Ending, MayBePaid, Output};
 use crate::wallet_file;
@@ -47,7 +47,7 @@ pub struct PayFile {
     #[command(flatten)]
     layout: Layout,
     #[command(flatten)]
-    folder: OutboxFolder,
+    outbox: OutboxOptions,
     #[command(flatten)]
     connection: Connection,
 }
@@ -79,9 +79,9 @@ impl PayFile {
             total.iter().map(|(currency, sum)| format!("{sum} {currency}")).collect();
         output.say(format_args!("rows     {}\ntotal    {}", rows.len(), sums.join(", ")))?;
 
-        let store = self.folder.store(&client, &self.connection, wallet).await?;
+        let store = self.outbox.folder.store(&client, &self.connection, wallet).await?;
         let signers = keys.iter().map(|it| it.1.id()).collect();
-        let heeded = Some(self.folder.open(&client, &self.connection));
+        let heeded = Some(self.outbox.open(&client, &self.connection));
         // A row must be told apart from every earlier payment, however old.
         let options = PayerOptions { heeded, ..PayerOptions::default() };
         let payer = Payer::new(client.clone(), store.clone(), keys, options)?;

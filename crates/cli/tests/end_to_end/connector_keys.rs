@@ -323,3 +323,38 @@ fn a_copy_with_one_wallet_pays_nothing_if_it_cannot_use_its_marker() {
         crate::feed::refusal(&folder, "--key new.key --horizon 1d", &[]).contains("--group-key")
     );
 }
+
+#[test]
+fn a_rejection_that_a_copy_has_only_looked_up_outlasts_a_loss() {
+    let folder = Folder::new();
+    let (localnet, go_back) = crate::feed::network_that_can_go_back(&folder);
+    let [sender, seeker] = [(); 2].map(|()| start(&folder, &[ALICE], ""));
+    let [new] = &empty_wallets(&folder);
+    // A cent is too little to open an account.
+    let body = json!({ "to": folder.wallet(new).id(), "amount": "0.01", "currency": "USD" });
+    assert_eq!(sender.order("payments", "R", body.clone()).1["status"], "rejected");
+    assert_eq!(seeker.call("payments?reference=R", None).1["status"], "rejected");
+    let _localnet = go_back(localnet);
+    crate::feed::pay(&folder, new, "5");
+    for copy in [seeker, sender] {
+        let (status, refusal) = copy.order("payments", "R", body.clone());
+        let found = copy.call("payments?reference=R", None).1;
+        assert_eq!((status, &found["status"]), (409, &json!("conflict")), "{refusal}");
+        assert!([refusal, found].iter().all(|it| it.to_string().contains("accepted a loss")));
+    }
+}
+
+#[test]
+fn markers_that_a_loss_has_undone_are_made_again() {
+    let folder = Folder::new();
+    let (localnet, go_back) = crate::feed::network_that_can_go_back(&folder);
+    let options = format!("--group-key {BOB}");
+    let both = start(&folder, &[ALICE, BOB], &options);
+    assert_eq!(both.order("payments", "LOST", payment(&folder, ALICE)).0, 200);
+    let _localnet = go_back(localnet);
+    // This makes it read its wallets, as it would within a minute.
+    eventually("it has noticed", || both.call("payments?reference=NONE", None).0 == 404);
+    assert_eq!(both.order("payments", "NEW", payment(&folder, ALICE)).0, 200);
+    let found = start(&folder, &[BOB], &options).call("payments?reference=NEW", None).1;
+    assert_eq!(found["status"], "applied");
+}

@@ -40,6 +40,12 @@ pub enum OutboxError {
     /// The client may not read a payer's wallet. See [`Client::read_as`](crate::Client::read_as).
     #[error("an outbox must read the statements of the wallet that pays: {0}")]
     Forbidden(String),
+    /// The wallet can make no [veto](crate::Outbox::keep_early_rejections).
+    #[error(
+        "the ledger keeps them only by a present key, and for a wallet that has an account in a \
+         currency which it does not issue"
+    )]
+    NoVeto,
     /// The folder cannot be used.
     #[error("cannot keep the order in {}", .0.display())]
     Disk(PathBuf, #[source] io::Error),

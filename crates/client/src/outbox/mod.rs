@@ -10,6 +10,7 @@
 mod error;
 mod owners;
 mod request;
+mod told;
 pub(crate) mod vetoes;
 
 use std::path::{Path, PathBuf};
@@ -41,7 +42,7 @@ pub struct Outbox {
     /// Whether its transfers are noted in [`crate::sent_ids`].
     notes_ids: bool,
     debits: Arc<Debits>,
-    /// Other stores, whose [early](crate::Filed::is_early) rejections stand here too.
+    /// Other stores, whose [early](crate::Filed::is_early) and told rejections stand here too.
     heeded: Vec<Arc<dyn OutboxStorage>>,
 }
 

@@ -9,6 +9,7 @@ use tidewater_protocol::{
 };
 
 use super::owners::{debited_by, filing_wallets, is_owner, owners_of};
+use super::told::{file_outcome, is_signed};
 use super::vetoes::is_veto;
 use super::{BEYOND_ANY_LIFETIME, Outbox, OutboxError, Stored, Submitted};
 use crate::debits::Need;
@@ -76,7 +77,7 @@ impl<'a> Request<'a> {
                     .await?
                     .filter(|it| !is_veto(it.transfer())),
                 Stored::Open(told)
-                    if is_signed(told) && self.latest().await?.is_some_and(|it| was_told(&it)) =>
+                    if is_signed(told) && self.latest().await?.is_some_and(|it| it.was_told()) =>
                 {
                     match Box::pin(self.client.resolve(told)).await {
                         Ok(_) => continue,
@@ -152,19 +153,13 @@ impl<'a> Request<'a> {
         {
             return Ok(answer);
         }
+        if is_rejected {
+            return Box::pin(self.outbox.note_rejection(sent)).await.map(|()| answer);
+        }
         let blank = |it: Transfer, signer: Signatory| it.with_signature(signer.key, &[0; 64]);
-        let order = sent.signers().filter(|_| !is_rejected).try_fold(sent.clone(), blank)?;
+        let order = sent.signers().try_fold(sent.clone(), blank)?;
         for &wallet in self.owners.iter().filter(|&&it| is_owner(it, sent)) {
-            let latest = self.outbox.storage.latest(wallet, sent.reference()).await?;
-            let is_there =
-                |it: &Filed| it.order.id() == sent.id() && (!is_rejected || was_told(it));
-            if !latest.as_ref().is_some_and(|it| it.is_early || was_told(it) || is_there(it)) {
-                let next = latest.map_or(0, |it| it.attempt + 1);
-                // No first attempt counts as told.
-                for attempt in next..=next.max(is_rejected.into()) {
-                    self.outbox.storage.file(wallet, attempt, &order).await?;
-                }
-            }
+            file_outcome(&*self.outbox.storage, wallet, &order).await?;
         }
         Ok(answer)
     }
@@ -317,14 +312,14 @@ impl<'a> Request<'a> {
         for storage in &self.outbox.heeded {
             for &wallet in &self.owners {
                 if let Some(filed) = storage.latest(wallet, self.order.reference).await?
-                    && (filed.is_early || was_told(&filed))
+                    && (filed.is_early || filed.was_told())
                     && is_owner(wallet, &filed.order)
                 {
                     match self.client.lookup(&filed.order).await? {
                         Resolution::Settled(sent, receipt) => {
                             return Ok(Some(Stored::Settled(sent, receipt)));
                         }
-                        Resolution::Expired(_) if was_told(&filed) => {
+                        Resolution::Expired(_) if filed.was_told() => {
                             return Err(OutboxError::Undone(filed.order.id()));
                         }
                         Resolution::Expired(_) => {}
@@ -359,7 +354,7 @@ impl<'a> Request<'a> {
 
     /// A filed order with its outcome, unless it has left the reference free for one that is `recent`.
     async fn holder(&self, filed: Filed, recent: &Transfer) -> Option<Stored> {
-        let (was_told, Filed { order, is_early, .. }) = (was_told(&filed), filed);
+        let (was_told, Filed { order, is_early, .. }) = (filed.was_told(), filed);
         // A wrong clock has dated it. No reading serves such a deadline, so nobody has signed it.
         let is_misdated = order.deadline() > recent.deadline() + BEYOND_ANY_LIFETIME
             && order.deadline().payer_count().is_some();
@@ -371,13 +366,4 @@ impl<'a> Request<'a> {
             _ => (!is_misdated).then_some(Stored::Open(order)),
         }
     }
-}
-
-fn is_signed(order: &Transfer) -> bool {
-    order.missing_signers().next().is_none()
-}
-
-/// Whether a caller has heard that it was rejected for good. It is then filed again, with its signatures.
-fn was_told(filed: &Filed) -> bool {
-    filed.attempt > 0 && is_signed(&filed.order)
 }

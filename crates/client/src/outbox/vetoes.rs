@@ -25,6 +25,11 @@ pub(crate) fn is_veto(transfer: &Transfer) -> bool {
 }
 
 impl Outbox {
+    /// Whether it is a [veto](Self::keep_early_rejections). Its reason is not that of the first rejection.
+    pub fn is_veto(transfer: &Transfer) -> bool {
+        is_veto(transfer)
+    }
+
     /// From protocol version 6, makes the rejections that earlier releases have told outlast this outbox.
     /// `signers` are keys of one wallet, and `sign` adds their signatures to orders that move no money.
     /// `others` are the wallets that share its references. It fails if some rejection is still known only here.
@@ -82,12 +87,14 @@ impl Outbox {
         for rules in committee.currencies().iter().filter(|it| it.issuer != wallet) {
             let leg = Leg { from: wallet, to: wallet, currency: rules.currency, amount: u64::MAX };
             let veto = sign(&self.veto(reference, signers, leg).await?).await?;
-            let Ok(receipt) = client.submit_unnoted(veto.clone()).await else { break };
+            let Ok(receipt) = client.submit_unnoted(veto.clone()).await else {
+                return Err(unknown.into());
+            };
             if client.uses_up_reference(&veto, &receipt) {
                 return Ok(());
             }
         }
-        Err(unknown.into())
+        Err(OutboxError::NoVeto.into())
     }
 
     async fn veto(
