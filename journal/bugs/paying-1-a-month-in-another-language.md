@@ -11,8 +11,28 @@ A word that the payee has had with a number such as 500 is a counter's, so `INV-
 
 **What failed.** A test from outside found that our first version refused `INV-7B` after `INV-7A`, and `2027-02` after `BONUS-2026` (payers-7). It also missed `4711-01` as `Kohi-11`, and its tests used a month that was on the list (payers-4).
 
-**Still open.** `Kohi-4711` may become `Kohi-11`, and a date may be written out with a weekday. Those have the shapes of `INV-4711` and of any text with two words. To doubt them is to doubt nearly every reference, and then `--new` guards nothing.
-
-**Test.** The cases with `kohi` in `what_spreadsheets_make_of_a_reference_is_noticed`. `an_unlisted_month_before_a_far_year_is_noticed` is expected to fail.
+**Test.** The cases with `kohi` in `what_spreadsheets_make_of_a_reference_is_noticed`.
 
 **Cost.** A payee that gets both `INV-27` and `2027-01` needs `--new=CODE`.
+
+## By what cannot be respelled
+
+That left `2027-01` as `Kohi-2027`, `Kohi-4711` as `Kohi-11`, `1-2` as `Kohi-2` and dates with a weekday. They have the shapes of `BONUS-2027` and of any text with two words.
+
+**Fix.** A spreadsheet changes neither payee nor amount. Where both agree, a wider rule holds, which needs no list of months: a format only adds or drops parts of a date.
+So two references are in doubt if the numbers of one are among the other's, without centuries. Of two labels, the words of one must be among the other's too, and they must not be of one series.
+
+**Tests.** Those in `dates.rs`, and `nor_is_a_date_in_an_unlisted_language`, with a kept and a lost outbox.
+
+**Cost.** `BONUS-2027` after `2027-01` needs `--new=CODE` if it has the same amount. More earlier payments are fetched for the check.
+
+**Still open,** always with a month in ASCII letters of none of the 40 listed languages:
+
+| case | why no rule on texts can close it |
+|---|---|
+| The amount is corrected in the same save, and the shape is one of the above | It is `BONUS-2027` after a salary `2027-01`. |
+| Both spellings are in such languages, and in different ones | `Kohi-27` and `Ianuali-27` are `JANPAY-27` and `FEBPAY-27`: next month's payroll. |
+| The calendar changes too, or only the month is left | No number and no word is left in common. We tried to doubt every label without a number, and that refused `1-2` after `FIRST`, and payrolls with random codes. |
+| The paid one had over 16 bytes, its outbox is lost, and the new one is a short label | Only a hash is known, as of every UUID. |
+
+To doubt those is to doubt nearly every payroll, and then `--new` guards nothing. `an_unlisted_month_before_a_far_year_is_noticed_with_another_amount_too` and `also_in_two_unlisted_languages` are marked.

@@ -9,7 +9,7 @@ use crate::respelling::{digit_runs, words};
 /// The years that a label may have in full.
 const YEARS: RangeInclusive<u32> = 2000..=2099;
 /// The numbers that spreadsheets keep for the days of those years.
-const DAY_NUMBERS: RangeInclusive<u32> = 36_526..=73_050;
+pub(crate) const DAY_NUMBERS: RangeInclusive<u32> = 36_526..=73_050;
 
 /// References, among which one can be found that could be the same date as another.
 #[derive(Default)]

@@ -139,16 +139,21 @@ fn series(text: &str) -> Option<String> {
     {
         return None;
     }
-    let mut form =
-        Vec::from_iter(text.chars().map(|it| if it.is_ascii_digit() { '0' } else { it }));
-    form.dedup_by(|a, b| (*a, *b) == ('0', '0'));
-    let form = String::from_iter(form);
+    let form = form(text);
     Some(match runs[..] {
         // With fewer decimals it may have been rounded.
         [_, .., decimals] if is_number(bare(text)) => format!("{form}\n{}", decimals.len()),
         _ if is_date => format!("{}\ndate {}", form.replace(['/', '.'], "-"), fraction.len()),
         _ => form,
     })
+}
+
+/// With a 0 for each number.
+pub(crate) fn form(text: &str) -> String {
+    let mut form =
+        Vec::from_iter(text.chars().map(|it| if it.is_ascii_digit() { '0' } else { it }));
+    form.dedup_by(|a, b| (*a, *b) == ('0', '0'));
+    String::from_iter(form)
 }
 
 /// What sets it apart in its series, and what that could become by rounding. A date's numbers may
@@ -274,7 +279,7 @@ mod tests {
 
     /// These have the shapes of `INV-4711` and `INV-11`.
     #[test]
-    fn an_unlisted_month_before_a_far_year_is_noticed() {
+    fn an_unlisted_month_before_a_far_year_is_noticed_with_another_amount_too() {
         tidewater_testkit::expect_failure("paying-1", "told apart", || {
             assert!(could_be_one("Kohi-4711 > Kohi-11")[0], "they are told apart");
         });

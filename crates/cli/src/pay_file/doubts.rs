@@ -2,12 +2,14 @@
 //!
 //! A payee cannot be respelled. So each unpaid row is compared with all that the wallet has ever paid
 //! its payee under references that are gone from the file, and must be told apart from every one.
+//! Nor can an amount be respelled, so it takes more to tell two payments apart if they have the same.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::anyhow;
 use tidewater_connector::{Debit, Payee, Payer};
 use tidewater_protocol::{Digest, Leg, Outcome, Reference, TransferId, codec};
+use tidewater_sheet::dates::{AnyDates, Counters};
 use tidewater_sheet::respelling::{References, could_be_long, is_label, parts};
 use tidewater_sheet::{Row, report};
 
@@ -17,12 +19,32 @@ pub type Spellings = HashMap<Reference, String>;
 /// What `--new` says: nothing, or the code that a refusal has shown.
 pub type Word<'a> = Option<Option<&'a str>>;
 
+type Gone<'a> = HashMap<TransferId, (Debit, Option<&'a str>)>;
+
+/// The references of some payments to one payee.
+#[derive(Default)]
+struct Texts<'a> {
+    all: References<'a>,
+    by_leg: HashMap<Leg, AnyDates<'a>>,
+}
+
+impl<'a> Texts<'a> {
+    fn insert(&mut self, text: &'a str, leg: Leg) {
+        self.all.insert(text);
+        self.by_leg.entry(leg).or_default().insert(text);
+    }
+
+    fn like(&self, Row { reference, leg, .. }: &'a Row, counters: &Counters) -> Option<&'a str> {
+        self.all.like(reference).or_else(|| self.by_leg.get(leg)?.like(reference, counters))
+    }
+}
+
 /// What a payee has been paid.
 #[derive(Default)]
 struct Paid<'a> {
-    gone: References<'a>,
+    gone: Texts<'a>,
     /// Rows of this file that this outbox has paid. It knows which others have been added since.
-    kept: References<'a>,
+    kept: Texts<'a>,
     /// One of another outbox, of whose reference only a hash is known.
     hidden: Option<TransferId>,
     /// All of those.
@@ -58,7 +80,7 @@ pub async fn check(
     let (debits, _) = payer.debits(wallet, Reference([0; 16])..=Reference([0xff; 16])).await?;
     let present = HashMap::<_, _>::from_iter(rows.iter().map(|it| (it.instruction.reference, it)));
     let mut paid = HashMap::<_, _>::from_iter(unpaid.iter().map(|it| (it.payee(), None)));
-    let gone = gone_like(rows, &debits, &present, spellings);
+    let (gone, counters) = gone_like(rows, &debits, &present, spellings);
 
     // The code covers no payment that is made after it was shown, and outlasts a run that is killed.
     let (legs, mut covered) = (HashSet::<_>::from_iter(rows.iter().map(|it| it.leg)), Vec::new());
@@ -73,7 +95,7 @@ pub async fn check(
             let Some(paid) = paid.get_mut(&Payee::of(leg.to, transfer.memo())) else { continue };
             let paid: &mut Box<Paid> = paid.get_or_insert_default();
             match text {
-                Some(text) => paid.gone.insert(text),
+                Some(text) => paid.gone.insert(text, leg),
                 None if debit.is_own => paid.hidden_text = Some(id),
                 None => {
                     paid.hidden = Some(id);
@@ -84,7 +106,7 @@ pub async fn check(
     }
     for row in debits.iter().filter(|it| it.is_own).filter_map(|it| present.get(&it.reference)) {
         if let Some(paid) = paid.get_mut(&row.payee()) {
-            paid.get_or_insert_default().kept.insert(&row.reference);
+            paid.get_or_insert_default().kept.insert(&row.reference, row.leg);
         }
     }
     let code = hex::encode(&Digest::sha256(&codec::encode(&(name_of(rows), covered))).0[..4]);
@@ -98,7 +120,9 @@ pub async fn check(
         let paid = paid[&row.payee()].as_deref();
         let is_added = !spellings.contains_key(&instruction.reference);
         let earlier = paid.and_then(|it| {
-            it.gone.like(reference).or_else(|| it.kept.like(reference).filter(|_| is_added))
+            it.gone
+                .like(row, &counters)
+                .or_else(|| it.kept.like(row, &counters).filter(|_| is_added))
         });
         let why = match (earlier, twins.get(line)) {
             (Some(it), _) => format!("{it}, which this payee has been paid"),
@@ -131,19 +155,25 @@ fn gone_like<'a>(
     debits: &'a [Debit],
     present: &HashMap<Reference, &Row>,
     spellings: &'a Spellings,
-) -> HashMap<TransferId, (Debit, Option<&'a str>)> {
-    let mut all = References::default();
-    rows.iter().for_each(|it| all.insert(&it.reference));
+) -> (Gone<'a>, Counters) {
+    let (mut all, mut dates, mut counters) = <(References, AnyDates, Counters)>::default();
+    for Row { reference, .. } in rows {
+        all.insert(reference);
+        dates.insert(reference);
+        counters.insert(reference);
+    }
     let may_be_long = rows.iter().any(|it| could_be_long(&it.reference));
     let gone = debits.iter().filter(|it| !present.contains_key(&it.reference));
     let like = gone.filter_map(|debit| {
         let text = spellings.get(&debit.reference).map(|it| &**it).or(text_in(&debit.reference));
         // What no outbox has paid has a random reference.
         let has_text = debit.id.deadline().payer_count().is_some();
-        let is_like = text.map_or(has_text && may_be_long, |it| all.like(it).is_some());
+        text.into_iter().for_each(|it| counters.insert(it));
+        let is_like =
+            text.map_or(has_text && may_be_long, |it| all.like(it).is_some() || dates.may_have(it));
         is_like.then_some((debit.id, (*debit, text)))
     });
-    like.collect()
+    (like.collect(), counters)
 }
 
 /// For the line of each row such as `123`, another row such as `000123` with the same payee.

@@ -44,6 +44,19 @@ fn no_respelling_is_paid_again_with_or_without_the_outbox() {
 }
 
 #[test]
+fn nor_is_a_date_in_an_unlisted_language() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    pay(&folder, &file("1,2027-01|2,Kohi-4711|3,2028-03-15"), "").json(0);
+    for saved in ["1,Kohi-2027", "2,Kohi-11", "3,Wenerei 15 Poututerangi 2028"] {
+        for options in ["", "--new", "--outbox lost"] {
+            pay(&folder, &file(saved), options).assert_fails_with("If a spreadsheet has changed");
+        }
+    }
+    pay(&folder, &file("4,BONUS-2027"), "").json(0);
+}
+
+#[test]
 fn a_horizon_hides_no_spelling_and_no_group_key() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
