@@ -8,10 +8,14 @@
 
 **Fix.** The last movement's id and time stand in for one, and older ones at doubling distances name the position to go back to. The stretch after the last movement is read again, since nothing shows which log it was of.
 
-**What it cannot mend.** If b1e7e849 itself went on filing after a loss, the last movement is true, and the damage lies before it. Only reading the whole log again would find that, so the changelog asks for a new database then.
-Nor is that stretch read again for a wallet that may have been watched within it ([reads-5](reads-5-an-upgrade-posts-old-credits.md)). b1e7e849 kept no such position, and its losses leave no trace in the log. `also_for_a_wallet_that_has_no_movement_yet` is marked.
+**If b1e7e849 itself went on filing** after the loss, the last movement is true, and the damage lies before it. So a task compares everything from the first movement to the first bookmark with the log, once.
+A void or missing movement stops the feed as any loss does, since readers must go back. That rewind leaves each wallet's beginning alone, or those that were watched since would get old credits.
+We did not simply take the feed back: new credits would wait for the whole log, and webhooks would get every movement again.
 
-**Tests.** `feed::a_database_without_bookmarks_stops_at_a_movement_that_was_undone` and `…_reads_again_what_it_cannot_vouch_for`.
+**What it cannot mend.** A wallet counts only from its first movement, or from that of one that was watched after it. b1e7e849 kept no position for a watch, and its losses leave no trace in the log.
+So a credit that it skipped before that leaves the same database and log as one from before the wallet was watched, which must not be posted ([reads-5](reads-5-an-upgrade-posts-old-credits.md)). `also_for_a_wallet_that_has_no_movement_yet` is marked.
+
+**Tests.** `feed::a_database_without_bookmarks_stops_at_a_movement_that_was_undone` and `…_reads_again_what_it_cannot_vouch_for`, `it_finds_a_credit_that_is_missing_before_the_last_movement` and `and_one_that_is_void`.
 `a_database_of_48063309_carries_on` had relied on the bug: its movement was in no log. It now gets a real payment's id and time.
 
-**Cost.** That stretch is read once more.
+**Cost.** Each upgraded database reads the log once more from its first movement, beside the feed. Two new columns, with their migration.

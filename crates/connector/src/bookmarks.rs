@@ -83,16 +83,17 @@ async fn undone_among(
 impl Watchlist {
     /// If the log does not lead to where the feed has been: up to which position it surely agrees.
     pub async fn undone_from(&self, client: &Client) -> Result<Option<Position>, FeedError> {
-        let trail = self.sidecar.trail(self.store.cursor().await?.rewound).await?.newest_first;
+        let cursor = self.store.cursor().await?;
+        let trail = self.sidecar.trail(cursor.rewound).await?.newest_first;
         let filed = self.store.bookmarks().await?;
         let undone = match filed.is_empty() {
             true => self.store.undone_among_movements(client).await?,
             false => undone_among(client, &filed).await?,
         };
         if undone.is_some() || trail.first() == filed.first() {
-            return Ok(undone);
+            return Ok(undone.or(cursor.differs_at));
         }
-        Ok(undone_among(client, &trail).await?)
+        Ok(undone_among(client, &trail).await?.or(cursor.differs_at))
     }
 
     /// Drops all movements from `position` on. The feed then files that part of the log anew.
@@ -121,15 +122,16 @@ impl Store {
         }
         let (_, last) = take_numbers(&mut change, i64::from(u32::MAX)).await?;
         go_back(&mut change, position).await?;
-        // New numbers make every copy read these rows again.
+        // New numbers make every copy read these rows again. A loss that the recheck has found is old, and
+        // the wallets that were watched since must not get their earlier credits.
         let renumber = query(
             "UPDATE watched SET since = $1, number = $2 + 1 - later.place FROM \
             (SELECT wallet, row_number() OVER () AS place FROM watched WHERE since > $1) AS later \
-            WHERE watched.wallet = later.wallet",
+            WHERE watched.wallet = later.wallet AND NOT EXISTS (SELECT 1 FROM feed WHERE differs_at = $1)",
         );
         for statement in [
             renumber.bind(position).bind(last),
-            query("UPDATE feed SET rewound = $1").bind(rewound),
+            query("UPDATE feed SET rewound = $1, differs_at = NULL").bind(rewound),
             query("DELETE FROM bookmarks WHERE position > $1").bind(position),
             query("DELETE FROM movements WHERE number > $1").bind(position * NUMBERS_PER_POSITION),
         ] {

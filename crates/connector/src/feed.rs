@@ -93,6 +93,9 @@ impl Feed<'_> {
         let mut tied_at = None;
         loop {
             let (cursor, watched) = self.watchlist.cursor().await?;
+            if let Some(position) = cursor.differs_at {
+                return Err(FeedError::Undone(position));
+            }
             let (Some(first), Some(last)) = (records.first(), records.last()) else {
                 return Ok(cursor.next_position);
             };

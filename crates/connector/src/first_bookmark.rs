@@ -1,13 +1,12 @@
 //! Ties a database that has no bookmark yet to the log. Only its movements show which log it has read.
 
 use sqlx::{query_as, query_scalar};
-use tidewater_client::{Client, LogRecord};
+use tidewater_client::Client;
 use tidewater_protocol::Position;
 
 use crate::bookmarks::holds;
 use crate::database::InTime;
 use crate::movement::NUMBERS_PER_POSITION;
-use crate::payment::rfc_3339;
 use crate::store::movements_in;
 use crate::watched::go_back;
 use crate::{FeedError, Store};
@@ -28,10 +27,12 @@ impl Store {
                 break Position(0);
             };
             let filed = movements_in(&json)?.remove(0);
-            // A transfer that was sent again may have its old position, but not its old time.
-            let is_it =
-                |it: &LogRecord| it.transfer.id() == filed.id && rfc_3339(it.date()) == filed.time;
-            if client.log(Position(filed.position), 1).await?.first().is_some_and(is_it) {
+            if client
+                .log(Position(filed.position), 1)
+                .await?
+                .first()
+                .is_some_and(|it| filed.is_of(it))
+            {
                 break Position(filed.position + 1);
             }
             age = 2 * age + 1;

@@ -27,6 +27,7 @@ mod outcomes;
 mod payee;
 mod payer;
 mod payment;
+mod recheck;
 mod refiling;
 mod schema;
 mod sidecar;
@@ -45,6 +46,7 @@ use axum::serve::ListenerExt;
 use tidewater_client::ReadError;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 
 pub use bookmarks::FeedError;
 pub use database::{Store, StoreError};
@@ -105,6 +107,10 @@ impl Connector {
                 None => std::future::pending().await,
             }
         };
+        // Verifying old pages must not hold up the feed.
+        let (watchlist, client) = (self.watchlist.clone(), self.payer.client.clone());
+        let mut rechecking = JoinSet::new();
+        rechecking.spawn(async move { watchlist.recheck(&client).await });
         tokio::select! {
             error = feed.follow() => Stopped::Forbidden(error),
             Err(error) = axum::serve(port, routes) => Stopped::Port(error),

@@ -92,6 +92,13 @@ pub(crate) struct Page {
     pub next: i64,
 }
 
+impl Movement {
+    /// A transfer that was sent again after a loss may have its old position, but not its old time.
+    pub fn is_of(&self, record: &LogRecord) -> bool {
+        record.transfer.id() == self.id && rfc_3339(record.date()) == self.time
+    }
+}
+
 impl Entry {
     /// Those of a record that concern a watched wallet. If it ends a hold of theirs, it must have that.
     pub fn all_in(

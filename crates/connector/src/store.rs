@@ -24,6 +24,8 @@ pub(crate) struct Cursor {
     pub earliest: Position,
     /// Whether it is filing a stretch again that may have [gaps].
     pub is_doubted: bool,
+    /// Where [the recheck](crate::recheck) has found a void or missing movement.
+    pub differs_at: Option<Position>,
 }
 
 impl Cursor {
@@ -44,8 +46,8 @@ impl Store {
     /// It fails on the tables of an older release.
     pub(crate) async fn cursor(&self) -> sqlx::Result<Cursor> {
         let select = query(
-            "SELECT position, block, next_position, earliest, last_watched, rewound, doubted_until FROM feed \
-            LEFT JOIN bookmarks ON true GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
+            "SELECT position, block, next_position, earliest, last_watched, rewound, doubted_until, differs_at \
+            FROM feed LEFT JOIN bookmarks ON true GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
         );
         let row = select.fetch_one(&self.readers).in_time().await?;
         let position = |column: usize| row.try_get(column).map(i64::cast_unsigned).map(Position);
@@ -57,6 +59,7 @@ impl Store {
             last_watched: row.try_get(4)?,
             rewound: row.try_get(5)?,
             is_doubted: row.try_get::<i64, _>(6)? > 0,
+            differs_at: row.try_get::<Option<i64>, _>(7)?.map(|it| Position(it.cast_unsigned())),
         })
     }
 

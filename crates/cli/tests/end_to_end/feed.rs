@@ -210,11 +210,19 @@ fn make_an_old_database(folder: &Folder, payee: &str) {
     eventually("it has caught up", || connector.call("status", None).1["next_position"] == 2);
     watch(folder, &connector, CAROL);
     drop(connector);
+    copy_to_an_old_database(folder, "");
+}
+
+/// Makes `connector.db` from the database `new`, and then runs these statements.
+fn copy_to_an_old_database(folder: &Folder, statements: &str) {
     let rows = "ATTACH 'new' AS later; \
         INSERT INTO feed SELECT 1, network, next_position, last_watched, 0 FROM later.feed; \
         INSERT INTO watched SELECT number, wallet FROM later.watched; \
-        INSERT INTO movements SELECT * FROM later.movements";
-    folder.write("old.sql", include_str!("../../../connector/src/schema/1.sql").to_owned() + rows);
+        INSERT INTO movements SELECT * FROM later.movements;";
+    folder.write(
+        "old.sql",
+        include_str!("../../../connector/src/schema/1.sql").to_owned() + rows + statements,
+    );
     let script = "sqlite3.connect('connector.db').executescript(open('old.sql').read())";
     shell(folder, &format!("python3 -c \"import sqlite3; {script}\""));
 }
@@ -246,6 +254,37 @@ fn a_database_without_bookmarks_reads_again_what_it_cannot_vouch_for() {
     let folder = Folder::new();
     let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, CAROL, BOB);
     wait_for(&connector, &["25.00", "2.00", "3.00"]);
+}
+
+/// b1e7e849 has gone on filing after a loss, which has left this damage at position 1.
+fn after_a_loss_that_was_filed_through(damage: &str) {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let old = Connector::start(&folder, "--database sqlite:new?mode=rwc");
+    old.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 })));
+    for (to, amount) in [(BOB, "1"), (CAROL, "9"), (BOB, "2")] {
+        pay(&folder, to, amount);
+    }
+    wait_for(&old, &["25.00", "1.00", "2.00"]);
+    watch(&folder, &old, CAROL);
+    pay(&folder, CAROL, "3");
+    let credits = ["25.00", "1.00", "2.00", "3.00"];
+    wait_for(&old, &credits);
+    drop(old);
+    copy_to_an_old_database(&folder, &format!("{damage} WHERE number = 18"));
+    let connector = Connector::start(&folder, "");
+    assert_eq!(rewind(&folder, &connector), 1);
+    wait_for(&connector, &credits);
+}
+
+#[test]
+fn it_finds_a_credit_that_is_missing_before_the_last_movement() {
+    after_a_loss_that_was_filed_through("DELETE FROM movements");
+}
+
+#[test]
+fn and_one_that_is_void() {
+    after_a_loss_that_was_filed_through("UPDATE movements SET json = json_set(json, '$.time', '')");
 }
 
 #[test]
