@@ -79,8 +79,8 @@ impl Store {
     ) -> Result<Self, StoreError> {
         sqlx::any::install_default_drivers();
         let is_sqlite = url.starts_with("sqlite:");
-        let place = if is_sqlite {
-            database_url::name_sqlite(url)
+        let (place, ref url) = if is_sqlite {
+            database_url::name_sqlite(url).map(|it| (it, url.into()))
         } else {
             database_url::check_postgres(url)
         }?;

@@ -59,9 +59,9 @@ pub(crate) fn name_sqlite(url: &str) -> Result<Digest, StoreError> {
     Ok(Digest::sha256(path.as_os_str().as_encoded_bytes()))
 }
 
-/// Refuses what would be ignored, without showing its value. Gives the database's name.
-pub(crate) fn check_postgres(text: &str) -> Result<Digest, StoreError> {
-    let url = Url::parse(text).map_err(|error| StoreError::Url(error.to_string()))?;
+/// Refuses what would be ignored, without showing its value. Gives the database's name, and the driver's URL.
+pub(crate) fn check_postgres(text: &str) -> Result<(Digest, String), StoreError> {
+    let mut url = Url::parse(text).map_err(|error| StoreError::Url(error.to_string()))?;
     let is_known = |key: &str| {
         [AUTHORITY, OBEYED, HARMLESS].concat().contains(&key) || key.starts_with("options[")
     };
@@ -79,7 +79,7 @@ pub(crate) fn check_postgres(text: &str) -> Result<Digest, StoreError> {
     let options: PgConnectOptions = text.parse()?;
     let has_authority = url.query_pairs().any(|it| AUTHORITY.contains(&&*it.0))
         || std::env::var_os("PGSSLROOTCERT").is_some();
-    // The driver trusts the public authorities beside the named one, so only the host's name proves anything.
+    // The weaker modes ignore the authority, or the host's name.
     let is_unproven = match options.get_ssl_mode() {
         PgSslMode::Disable | PgSslMode::VerifyFull => false,
         PgSslMode::VerifyCa => true,
@@ -90,6 +90,12 @@ pub(crate) fn check_postgres(text: &str) -> Result<Digest, StoreError> {
             "only sslmode=verify-full checks the server's certificate".into(),
         ));
     }
+    // The driver has no authorities of its own (see `no-roots`).
+    if matches!(options.get_ssl_mode(), PgSslMode::VerifyFull) && !has_authority {
+        let advice = "this system lists no certificate authorities; name one with sslrootcert";
+        let file = openssl_probe::probe().cert_file.ok_or(StoreError::Url(advice.into()))?;
+        url.query_pairs_mut().append_pair(AUTHORITY[0], &file.to_string_lossy());
+    }
     let place = (
         options.get_host(),
         options.get_port(),
@@ -98,5 +104,5 @@ pub(crate) fn check_postgres(text: &str) -> Result<Digest, StoreError> {
         options.get_username(),
         options.get_options(),
     );
-    Ok(Digest::sha256(serde_json::json!(place).to_string().as_bytes()))
+    Ok((Digest::sha256(serde_json::json!(place).to_string().as_bytes()), url.into()))
 }

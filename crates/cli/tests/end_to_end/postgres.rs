@@ -1,5 +1,6 @@
 //! A real PostgreSQL server, as a process of its own.
 
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
@@ -49,6 +50,20 @@ impl Postgres {
             command("pg_isready", &address).status().unwrap().success()
         });
         Self { url: format!("postgres://bank@127.0.0.1:{port}/postgres"), server, folder }
+    }
+
+    /// Both are in PEM.
+    pub fn serve_tls(&self, certificate: &str, key: &str) {
+        let owner = self.folder.path().metadata().unwrap().uid();
+        for (name, text) in [("data/server.crt", certificate), ("data/server.key", key)] {
+            let path = self.folder.path().join(name);
+            std::fs::write(&path, text).unwrap();
+            std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+            std::os::unix::fs::chown(&path, Some(owner), None).unwrap();
+        }
+        self.ask("ALTER SYSTEM SET ssl = on");
+        self.ask("SELECT pg_reload_conf()");
+        eventually("PostgreSQL has TLS", || self.ask("SHOW ssl") == "on\n");
     }
 
     /// The process of each client's connection.
