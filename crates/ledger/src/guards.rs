@@ -6,9 +6,6 @@ use crate::Fingerprint;
 use crate::controls::Control;
 use crate::references::{References, Term, fingerprint};
 
-/// The first protocol version in which E31 outlasts a policy.
-const LASTING_GUARDS_VERSION: u32 = 6;
-
 /// The claim that a wallet has lately had a policy. No fingerprint may be claimed twice at once, so
 /// each change of its settings has its own.
 fn former_policy(control: &Control) -> Fingerprint {
@@ -17,7 +14,7 @@ fn former_policy(control: &Control) -> Fingerprint {
 
 /// For how long a wallet stays guarded whose policy ends `now`.
 pub(crate) fn term_of_guard(governance: &Governance, now: Timestamp) -> Option<Term> {
-    let is_due = governance.configuration().version >= LASTING_GUARDS_VERSION;
+    let is_due = governance.configuration().has_lasting_guards();
     governance.claim_end(now).filter(|_| is_due).map(|end| Term { start: now, end })
 }
 

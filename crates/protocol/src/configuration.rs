@@ -18,6 +18,8 @@ pub const FIRST_LIVE_VERSION: u32 = 3;
 pub const NEWEST_VERSION: u32 = 6;
 /// The first in which every account has a place for its settings and its freeze.
 const OWN_PLACES_VERSION: u32 = 6;
+/// The first in which E31 outlasts a policy.
+const LASTING_GUARDS_VERSION: u32 = 6;
 
 /// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
 const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;
@@ -71,6 +73,11 @@ impl Configuration {
     /// The most accounts that credits may ever open, in all currencies together (E20).
     pub fn most_new_accounts(&self) -> u64 {
         u64::from(self.parameters.account_limit()) * self.currencies.len() as u64
+    }
+
+    /// Whether E31 outlasts a policy.
+    pub fn has_lasting_guards(&self) -> bool {
+        self.version >= LASTING_GUARDS_VERSION
     }
 
     /// Whether only a policy needs room, so that a full one keeps nobody from stopping a thief (E20).

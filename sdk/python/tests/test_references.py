@@ -18,7 +18,7 @@ from conftest import BINARY, Localnet, claim_ports
 from expected_failure import expect_failure
 from payers import PROVIDER, Payer, for_each_sdk
 
-from tidewater import Genesis, Outbox, Transfer, reference
+from tidewater import Genesis, Outbox, Transfer, Wallet, reference
 from tidewater.transfer import claiming
 
 TOO_MUCH = 150_000_000
@@ -190,6 +190,26 @@ def test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections(version
     assert "below_reserve" in (version_5.folder / "out.csv").read_text()
     shutil.rmtree(version_5.folder / "file")
     assert pay_file("ROW", "0.01") == 3
+
+
+def test_in_version_5_the_command_removes_a_policy_only_once_no_order_can_repeat(version_5):
+    amend(version_5, "sooner", "--set", "max_deadline_ahead_ms=15000")
+    alice = "localnet/wallets/alice.key"
+    version_5.run("wallet", "new", "other.key", "--for", alice)
+    version_5.run(*f"wallet policy --key {alice} --keys {alice} other.key --threshold 1".split())
+    client, signers = (
+        version_5.client(),
+        [Wallet.load(version_5.folder / it) for it in (alice, "other.key")],
+    )
+    orders = [client.order(it, version_5.wallet("maria").address, "USD", 500) for it in signers]
+    twin, first = (
+        replace(order, reference=reference("R")).signed_by(key)
+        for order, key in zip(orders, signers, strict=True)
+    )
+    assert client.submit(first).applied
+    version_5.run(*f"wallet policy --key {alice} --with other.key --remove".split())
+    assert exit_code(version_5, f"submit {twin}") != 0
+    assert client.settings(signers[0].address, "USD").policy is None
 
 
 def test_an_issuer_is_told_why_it_can_make_no_veto(version_5):

@@ -154,7 +154,7 @@ pub struct Signing {
     pub key: PathBuf,
     /// The account's currency. A wallet's first change locks a reserve in it.
     #[arg(long, default_value = "USD")]
-    currency: Currency,
+    pub currency: Currency,
     #[command(flatten)]
     pub approvers: Approvers,
 }
@@ -171,7 +171,7 @@ impl Signing {
         self.approvers.give(&client, order, &Terms::default(), (&owner, new), output).await
     }
 
-    async fn open(&self) -> anyhow::Result<(Client, KeyFile)> {
+    pub async fn open(&self) -> anyhow::Result<(Client, KeyFile)> {
         let client = self.approvers.connection.client().await?;
         let owner = wallet_file::read(&self.key)?;
         client.read_with(owner.wallet, &owner.key)?;
