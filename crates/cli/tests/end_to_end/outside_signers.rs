@@ -92,3 +92,20 @@ fn a_pin_that_a_token_has_refused_is_not_tried_again() {
     new_file(&folder, "hsm.key", &line, &key).json(0);
     new_file(&folder, "again.key", &homeless, &key).json(0);
 }
+
+#[test]
+fn a_tokens_last_try_is_left_to_its_operator() {
+    let folder = Folder::new();
+    let (line, key) = hsm_key(&folder, "hsm");
+    // SoftHSM never counts that far. Its file has the flags' attribute, type and value, in 8 bytes each.
+    let token = std::fs::read_dir(folder.path("hsm/tokens")).unwrap().next().unwrap().unwrap();
+    let (path, attribute) = (token.path().join("token.object"), 0x8000_534b_u64.to_be_bytes());
+    let mut bytes = std::fs::read(&path).unwrap();
+    let start = bytes.windows(8).position(|it| it == attribute).unwrap() + 16;
+    let (flags, final_try) = (bytes[start..].first_chunk_mut().unwrap(), 0x2_0000);
+    *flags = (u64::from_be_bytes(*flags) | final_try).to_be_bytes();
+    std::fs::write(&path, &bytes).unwrap();
+    folder.write("hsm/pin", "0000");
+    new_file(&folder, "hsm.key", &line, &key).assert_fails_with("one more wrong PIN would lock it");
+    assert!(std::fs::read(&path).unwrap() == bytes, "the token has counted a try");
+}

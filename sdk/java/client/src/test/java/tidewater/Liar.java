@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /** Stands in front of a real validator, and changes its answers. */
-final class Liar implements AutoCloseable {
+public final class Liar implements AutoCloseable {
   /** How many answers it has really changed. */
   final AtomicInteger lies = new AtomicInteger();
 
@@ -22,7 +22,7 @@ final class Liar implements AutoCloseable {
   private final Connection honest;
   private final BiConsumer<String, ObjectNode> change;
 
-  Liar(Endpoint validator, BiConsumer<String, ObjectNode> change) throws IOException {
+  public Liar(Endpoint validator, BiConsumer<String, ObjectNode> change) throws IOException {
     this.honest = new Connection(validator);
     this.change = change;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -31,7 +31,7 @@ final class Liar implements AutoCloseable {
     server.start();
   }
 
-  URI url() {
+  public URI url() {
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
   }
 

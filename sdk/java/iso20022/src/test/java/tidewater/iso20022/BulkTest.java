@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewater.Endpoint;
+import tidewater.Liar;
 import tidewater.Outbox;
 
 class BulkTest extends GatewayFixture {
@@ -50,6 +52,19 @@ class BulkTest extends GatewayFixture {
     var paid = pesos().lines().stream().map(it -> it.record().transfer().order().reference());
     assertEquals(uetrs.stream().sorted().toList(), paid.map(Object::toString).sorted().toList());
     assertEquals(before - 2_00L * uetrs.size(), balance(alice, "USD"));
+  }
+
+  @Test
+  void invalidTransactionsShareTheirReadingOfTheDebits() throws Exception {
+    var reads = new AtomicInteger();
+    Endpoint own = network.genesis.endpoints().get(0);
+    int count = 200;
+    try (var proxy = new Liar(own, (path, answer) -> reads.incrementAndGet())) {
+      String settings = "17.05\nvalidator.token = t\nvalidator.url = %s\nvalidator.member = %s";
+      var statuses = run(settings.formatted(proxy.url(), own.member()), Collections.nCopies(count, transaction("")));
+      assertEquals(Collections.nCopies(count, "RJCT NARR"), statuses);
+    }
+    assertTrue(0 < reads.get() && reads.get() < count, reads + " reads");
   }
 
   @Test
