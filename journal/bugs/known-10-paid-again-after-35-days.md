@@ -19,6 +19,8 @@ We looked for what version 6 could refuse, by reading, and built none of these:
 | Claims that last for ever | 16 bytes of memory for every payment, without a bound. And an equal payment that is rightly made under the same reference would be rejected. |
 | A wallet that has used an outbox can make no plain transfer | Stops `send` without `--reference`, and every program that pays both ways. To replace the key does that for the old program alone. |
 
+Only the validators see that program, so only a rule of theirs could stop it. Such a rule must either remember every reference for ever or refuse plain transfers, and the table has both.
+
 **Tests.** `test_only_a_caller_that_chooses_a_horizon_has_one` in `test_references.py`, through all three outboxes, and the tests in `paid_file.rs`. The 36 days themselves were run with false clocks, outside the repository's tests. The open part is `test_an_outbox_of_version_1…`, which is expected to fail.
 
 **Cost.** A new outbox reads a wallet's whole history before its first payment, and a folder's outbox keeps an entry in memory for each debit. Each existing outbox reads it once.

@@ -15,6 +15,10 @@ Two ways out were considered. A count of calls inside `next` would change the nu
 **A second attempt** asked who else remembers the call. A reader does, if its `after` names a movement of the forgotten wallet. `/v1/movements` now answers 409 to that, with the cure. It stays silent for a reader whose last movement was another wallet's, and for a webhook.
 No rule can close that. A restored image and a machine that was only switched off since the backup have the same files and get the same calls, so what stops the one stops every restart. The files' inode numbers would tell some restores, but no snapshot's, and would stop every move too.
 A note on the ledger for each call would tell, but a feed need have no wallet to sign one with.
+
+**A third look** found the words "the same calls" too wide. A reader that has read since the backup brings an `after` which the restored machine never gave out, and the connector could refuse that.
+But so does a reader that turns to another copy, or to a new database, and its `after` is promised to stay valid. And if nothing was read between the backup and the restore, the calls are the same, while every later credit is missed. So no rule closes it.
+
 Such a restore also loses the bookmarks since the backup, so a loss that the members have accepted among those positions goes unnoticed.
 
 **Test.** `a_database_that_is_restored_or_lost_gets_its_watched_wallets_back` and `a_wallet_that_is_watched_from_an_earlier_position_gets_what_it_has_missed`. `so_does_one_whose_whole_machine_is_restored` is marked for the open part.

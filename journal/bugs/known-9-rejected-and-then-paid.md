@@ -12,8 +12,9 @@
 The Python and Java outboxes heed vetoes, but make none, since their callers' signers expect only the order that was given. The command does it for their folders.
 
 **Still open** if the outbox is lost before that. Nothing then leads from the wallet to those rejections: they are in no chain, and no signed count covers them. Only a member can search the whole log, and it cannot tell one that was called final from one that its caller is right to repeat.
+That holds for any search: before version 6, this release signs the same bytes, and tells their rejection as a refusal that must be repeated. An earlier outbox that was killed before its answer has left the same entry too.
 Nor is a veto made by `send --out`, with a horizon, or by an issuer that has no account in another currency (again-5).
 
 **Tests.** `test_a_rejection_outlasts_its_outbox` and `test_a_rejection_that_version_5_cannot_keep…` in `test_references.py`, through all three outboxes; the tests named `e33_…`. Vetoes have `test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections`. The open part is `test_a_rejection_that_an_earlier_release_called_final…`, which is expected to fail.
 
-**Cost.** See the decision. The command searches a folder once for each wallet, after its payment. Without the outbox, and always through the connector, a vetoed reference gives `insufficient_funds`, whatever the first reason was.
+**Cost.** See the decision. The command searches a folder once for each wallet, after its payment. Without the outbox, a vetoed reference gives `insufficient_funds`, whatever the first reason was.
