@@ -315,6 +315,10 @@ impl<'a> Request<'a> {
                     && (filed.is_early || filed.was_told())
                     && is_owner(wallet, &filed.order)
                 {
+                    if filed.was_told() {
+                        // One that a loss has undone has no outcome until its deadline.
+                        _ = self.client.resolve(&filed.order).await;
+                    }
                     match self.client.lookup(&filed.order).await? {
                         Resolution::Settled(sent, receipt) => {
                             return Ok(Some(Stored::Settled(sent, receipt)));
