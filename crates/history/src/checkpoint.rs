@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::Layout;
 use tidewater_protocol::{
-    BlockResults, Commit, Committee, Cut, CutNumber, Digest, Height, Timestamp, codec,
+    BlockResults, Commit, CommitCertificate, Committee, Cut, CutNumber, Digest, Height, Timestamp,
+    codec,
 };
 
 use crate::{FileId, Tail};
@@ -67,6 +68,18 @@ impl Description {
                 && anchor.clone().verify(newest).is_ok()
         };
         head.height <= newest.root().height || self.anchor.as_ref().is_some_and(is_proven)
+    }
+
+    /// Makes its anchor end with the block of `proof`, and says whether it went beyond that.
+    pub fn end_anchor_at(&mut self, proof: &CommitCertificate) -> bool {
+        let last = proof.statement.0;
+        let passes = |it: &&mut Commit| {
+            it.tip() != last && it.blocks.iter().any(|block| block.reference() == last)
+        };
+        let Some(anchor) = self.anchor.as_mut().filter(passes) else { return false };
+        anchor.blocks.retain(|block| block.height() <= last.height);
+        anchor.proof = proof.clone();
+        true
     }
 }
 

@@ -183,6 +183,7 @@ impl Archiving {
     /// Makes the archive end where the data folder does, whose blocks after `last` have been dropped.
     pub(crate) fn end_at(&self, last: Height) -> Result<(), NodeError> {
         self.finish(true)?;
+        self.store.commit_proof(last)?.iter().try_for_each(|it| self.archive.end_anchors_at(it))?;
         Ok(self.archive.empty_endings_after(self.store.epoch(), last)?)
     }
 

@@ -126,11 +126,11 @@ pub enum NodeError {
     CutWithoutCommit(Height),
     /// [`accept_loss_and_drop_incomplete`](crate::accept_loss_and_drop_incomplete) would undo these blocks too.
     #[error(
-        "this validator holds blocks {0} to {1} in full, but their only proof also covers blocks that it \
-         lacks. To go on undoes their payments, unless another member can prove them. Copy the data \
-         folder, since it shows which receipts are void. Then add --even-held"
+        "nothing was dropped, since this validator holds payments up to block {0} that the members have \
+         yet to prove anew. Once each has run this command, start them all. When each has executed \
+         that block, stop them, and take these steps again. To undo those payments instead, add --even-held"
     )]
-    WouldUndoHeld(Height, Height),
+    WouldUndoHeld(Height),
     /// The folder was restored, and could make every member wait for blocks that nobody has.
     #[error(
         "the data folder is from before `accept-loss --drop-incomplete`, and may hold what that gave up. \

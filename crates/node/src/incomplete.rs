@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_history::Table;
+use tidewater_history::{Checkpoint, Table};
 use tidewater_ordering::VotingRecord;
 use tidewater_protocol::{Block, BlockDigest, BlockRef, Height, codec};
 use tidewater_storage::{Error, Store, VotingEntry};
@@ -15,7 +15,8 @@ use crate::NodeError;
 /// Drops every commit from the first that is not all here, and the votes that prove any such block.
 /// `root` is the last block of the epoch before. Returns the last that is left.
 ///
-/// A commit has one proof, so its first blocks cannot stay without the rest. Their payments go only `even_held`.
+/// A commit's first blocks stay if the members have proven them anew (S12). If not, their payments go
+/// only `even_held`.
 pub(crate) fn drop_incomplete(
     store: &Store,
     table: &Table,
@@ -35,18 +36,35 @@ pub(crate) fn drop_incomplete(
             _ => break,
         }
     }
-    let last = last.ok_or(NodeError::CutWithoutCommit(first.0))?;
+    let unproven = NodeError::WouldUndoHeld(reached.0);
+    let Some(last) = last else {
+        return Err(if even_held { NodeError::CutWithoutCommit(first.0) } else { unproven });
+    };
     let has_batches =
         |height| matches!(store.block(Height(height)), Ok(Some(it)) if !it.batches().is_empty());
     if !even_held && (last.0.next().0..=reached.0.0).any(has_batches) {
-        return Err(NodeError::WouldUndoHeld(last.0.next(), reached.0));
+        return Err(unproven);
     }
+    end_anchors_at(store, last.0)?;
     if store.first_block_from(last.0.next()).is_some() || store.last_commit_height()? > Some(last.0)
     {
         store.drop_blocks_after(last.0)?;
     }
     drop_votes(store, last)?;
     Ok(last.0)
+}
+
+/// A start stores the blocks of its checkpoint's anchor again.
+fn end_anchors_at(store: &Store, last: Height) -> Result<(), Error> {
+    let Some(proof) = sound(store.commit_proof(last))? else { return Ok(()) };
+    for height in store.checkpoints()? {
+        if let Some(mut checkpoint) = sound(store.checkpoint::<Checkpoint>(height))?
+            && checkpoint.description.end_anchor_at(&proof)
+        {
+            store.save_checkpoint(height, &checkpoint)?;
+        }
+    }
+    Ok(())
 }
 
 /// Keeps the votes up to the newest whose certificates prove only blocks that are here. Those after

@@ -109,11 +109,14 @@ fn reset_mark(
         accepted.entrust(&custody, &seat)?;
         accepted.store(config, &identity)?;
     }
+    let mut outcome = Ok(epoch);
     if let Occasion::Loss { drops_incomplete: true, even_held, .. } = occasion {
         let archiving = Archiving::exhausted(&config.archive, &identity, &store)?;
-        let last =
-            drop_incomplete(&store, archiving.history.table(), seat.committee.root(), even_held)?;
-        archiving.end_at(last)?;
+        match drop_incomplete(&store, archiving.history.table(), seat.committee.root(), even_held) {
+            // It needs its mark to run with the others again.
+            Err(refusal @ NodeError::WouldUndoHeld(_)) => outcome = Err(refusal),
+            last => archiving.end_at(last?)?,
+        }
     }
     let mark = match mark_after(Request::Status)? {
         Mark { loss: Some(loss), .. } => mark_after(Request::AcceptLoss(loss, anchor))?,
@@ -128,7 +131,7 @@ fn reset_mark(
         let entry = Entry { epoch, anchor, known_anchor: anchor, reach, ..Entry::default() };
         mark_after(Request::Enter(entry.into()))?;
     }
-    Ok(epoch)
+    outcome
 }
 
 /// That of the highest certificate of this epoch in the folder.

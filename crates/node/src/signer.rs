@@ -80,6 +80,7 @@ impl Signer {
         let request = match &unsigned {
             Unsigned::Entry(entry, _) => Request::Enter(entry.clone()),
             Unsigned::Polls(_) => Request::Status,
+            Unsigned::Final(vote) => Request::SignFinal(seat.committee.epoch(), *vote),
             other => Request::Sign(other.messages(&seat.committee)),
         };
         let (epoch, asked_at) = (seat.committee.epoch(), Instant::now());

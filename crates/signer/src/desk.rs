@@ -4,7 +4,8 @@ use std::io;
 use std::path::Path;
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{LinkKey, NetworkId, ValidatorIndex, ValidatorKey};
+use tidewater_ordering::Past;
+use tidewater_protocol::{LinkKey, NetworkId, Statement, ValidatorIndex, ValidatorKey};
 
 use crate::files::named_network;
 use crate::retirement::Retirements;
@@ -58,6 +59,14 @@ impl Desk {
                     replies.extend(self.enter(key, network, run)?);
                 }
                 (Request::Sign(messages), key) => replies.push(sign(key, network, messages)),
+                (Request::SignFinal(epoch, vote), key) => {
+                    let past = self.marks.lock().get(network).past_in(*epoch);
+                    let key = key.filter(|_| matches!(past, Past::Accepted(_)));
+                    let message = vote.message(network, *epoch);
+                    let own =
+                        key.map(|it| it.into_signer(ValidatorIndex(0)).sign_message(&message));
+                    replies.push(Reply::Signatures(Vec::from_iter(own)));
+                }
                 (Request::Follow(step), key) => {
                     // A retired link key may have leaked, with enough others to forge a chain.
                     if key.is_some() {

@@ -10,6 +10,8 @@
 //! - A vote, commit vote or timeout is signed only if [`Mark::after`](tidewater_ordering::Mark::after)
 //!   allows it, and only once the new mark is synced. So however often a validator is restored or
 //!   copied, its key never contradicts itself.
+//! - Only between its operator's consent to a loss and the next of those does it take its validator's
+//!   word that a block is final, and sign a commit vote for it.
 //! - Other statements bind nothing. They need no sync, and have connections and threads of their
 //!   own, so that no vote waits behind them.
 //! - Only the holder of a validator's link key is served, and only with that validator's voting key.

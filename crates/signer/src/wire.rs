@@ -9,7 +9,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BytesMut};
 use tidewater_ordering::{Anchor, Entry, Mark};
-use tidewater_protocol::{Epoch, Kind, LinkKey, NetworkId, Signature, ValidatorPublicKey, codec};
+use tidewater_protocol::{
+    CommitVote, Epoch, Kind, LinkKey, NetworkId, Signature, ValidatorPublicKey, codec,
+};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 
@@ -44,6 +46,8 @@ pub enum Request {
     LeaveOut(LeftOut),
     /// Tell who is left out.
     LeftOut,
+    /// Sign this for a block that is final, if the mark is that of an accepted loss in this epoch (S12).
+    SignFinal(Epoch, CommitVote),
 }
 
 /// What a signer answers.

@@ -5,8 +5,8 @@ use tidewater_ordering as ordering;
 use tidewater_protocol::{Committee, ValidatorIndex};
 
 use crate::{
-    ChainCheck, CheckedChain, CheckedHandover, CheckedResults, CheckedSeal, HandoverCheck,
-    ResultsCheck, SealCheck,
+    ChainCheck, CheckedChain, CheckedHandover, CheckedPrefix, CheckedResults, CheckedSeal,
+    HandoverCheck, PrefixCheck, ResultsCheck, SealCheck,
 };
 
 /// Work for any thread. Jobs may finish in any order, but each must finish.
@@ -24,6 +24,8 @@ pub enum Job {
     Handover(Box<HandoverCheck>),
     /// Checks signatures on a seal.
     Seal(Box<SealCheck>),
+    /// Checks commit votes for a block that is final already.
+    Prefix(Box<PrefixCheck>),
 }
 
 /// What a [`Job`] found.
@@ -41,6 +43,8 @@ pub enum JobOutcome {
     Handover(Box<CheckedHandover>),
     /// From [`Job::Seal`].
     Seal(Box<CheckedSeal>),
+    /// From [`Job::Prefix`].
+    Prefix(Box<CheckedPrefix>),
 }
 
 impl Job {
@@ -52,6 +56,7 @@ impl Job {
             Self::Chain(job) => JobOutcome::Chain(job.run(committee)),
             Self::Results(job) => JobOutcome::Results(job.run(committee)),
             Self::Seal(job) => JobOutcome::Seal(Box::new(job.run(committee))),
+            Self::Prefix(job) => JobOutcome::Prefix(Box::new(job.run(committee))),
             Self::Handover(job) => JobOutcome::Handover(Box::new(job.run(committee))),
         }
     }
@@ -78,6 +83,7 @@ impl Job {
             Self::Ordering(_)
             | Self::Handover(_)
             | Self::Seal(_)
+            | Self::Prefix(_)
             | Self::Results(ResultsCheck::Shares(_)) => None,
         }
     }
@@ -92,7 +98,7 @@ impl Job {
         match self {
             Self::Dissemination(job) => job.kind(),
             Self::Ordering(_) => "ordering",
-            Self::Chain(_) => "check-chain",
+            Self::Chain(_) | Self::Prefix(_) => "check-chain",
             Self::Results(_) => "check-results",
             Self::Handover(_) => "check-handover",
             Self::Seal(_) => "check-seal",

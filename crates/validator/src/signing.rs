@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tidewater_ordering::{self as ordering, Anchor, Entry, Mark, Past};
 use tidewater_protocol::{
-    Bundle, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer, Uptime,
-    ValidatorIndex,
+    Bundle, CommitVote, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer,
+    Uptime, ValidatorIndex,
 };
 
 /// Statements to sign. They come back in an [`Input::Signed`](crate::Input).
@@ -23,6 +23,8 @@ pub enum Unsigned {
     Seal(SealVote),
     /// The end of the epoch.
     Handover(Box<Handover>),
+    /// For a block that is final already (S12).
+    Final(CommitVote),
     /// Nothing, but these askers' polls wait for the mark to be read (C9). They come back only
     /// after any [`Contact`] that this brings.
     Polls(BTreeMap<ValidatorIndex, Uptime>),
@@ -37,6 +39,7 @@ impl Unsigned {
             Self::Bundle(bundle) => vec![committee.message(bundle)],
             Self::Results(votes) => votes.iter().map(|vote| committee.message(vote)).collect(),
             Self::Seal(vote) => vec![committee.message(vote)],
+            Self::Final(vote) => vec![committee.message(vote)],
             Self::Handover(handover) => vec![committee.message(&**handover)],
         }
     }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    BatchDigest, Block, CertifiedSeal, Cut, CutNumber, Epoch, Height, Timestamp,
+    BatchDigest, Block, CertifiedSeal, CommitCertificate, Cut, CutNumber, Epoch, Height, Timestamp,
+    codec,
 };
 use tidewater_storage::{Error, Store, Uncommitted, VotingHistory};
 
@@ -78,6 +79,24 @@ impl Archive {
             .into_iter()
             .filter(is_void)
             .try_for_each(|(_, name)| self.put_items(&name, []))
+    }
+
+    /// Takes the blocks after that of `proof` out of the checkpoints' anchors, for the same reason.
+    pub fn end_anchors_at(&self, proof: &CommitCertificate) -> Result<(), Error> {
+        for listed in self.checkpoints()? {
+            let (number, name) = listed?;
+            let mut description = match self.checkpoint(number) {
+                Err(Error::Damaged { .. }) => continue,
+                read => read?,
+            };
+            if description.end_anchor_at(proof) {
+                self.put_items(&name, [Ok(Item::Record(codec::encode(&description)))])?;
+            } else if description.anchor.is_none_or(|it| it.tip().height < proof.statement.0.height)
+            {
+                break;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn contents_of(&self, ending: &str) -> Result<Contents, Error> {

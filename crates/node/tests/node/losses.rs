@@ -74,7 +74,10 @@ fn after_a_loss_of(
 }
 
 fn of_version_5() -> Testnet {
-    let mut testnet = Testnet::write(4);
+    in_version_5(Testnet::write(4))
+}
+
+fn in_version_5(mut testnet: Testnet) -> Testnet {
     testnet.genesis.version = 5;
     fs::write(&testnet.configs[0].genesis, testnet.genesis.to_json()).unwrap();
     testnet
@@ -544,9 +547,8 @@ fn s11_the_members_can_give_up_blocks_whose_batches_nobody_has() {
 }
 
 /// Member 0 gets one payment's batch at once, and its block later, under one proof with the next's.
-#[test]
-fn s11_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit() {
-    let mut testnet = Testnet::running(4);
+fn keep_the_start_of_an_incomplete_commit(mut testnet: Testnet, earlier_payments: usize) {
+    testnet.start_the_rest();
     testnet.stop(0);
     let is_batch: fn(&Message) -> bool = |it| matches!(it, Message::Dissemination(_));
     let machine = Box::new(move |honest, _: &_, _| Box::new(HearsOnly(honest, is_batch)) as _);
@@ -557,6 +559,7 @@ fn s11_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit() {
                 testnet.metric(0, &format!("tidewater_peer_up{{peer=\"{it}\"}}")) == Some(1.0)
             })
     });
+    (0..earlier_payments).for_each(|_| _ = pay(&testnet, 1));
     let held = pay(&testnet, 1);
     wait_until("it has stored the batch", || {
         let files = fs::read_dir(&testnet.configs[0].data).unwrap().flatten();
@@ -565,21 +568,49 @@ fn s11_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit() {
     });
     let block = testnet.pay(1, &held).unwrap().results.statement.results.block;
     lose_the_others_during_catch_up(&mut testnet, |it| !matches!(it, Message::Dissemination(_)));
-    let drop = |config, even_held| {
-        accept_loss_and_drop_incomplete(config, testnet.genesis.hash(), &[], even_held)
+    let drop_all = |testnet: &Testnet| {
+        let drop = |it| accept_loss_and_drop_incomplete(it, testnet.genesis.hash(), &[], false);
+        Vec::from_iter(testnet.configs.iter().filter_map(|it| drop(it).err()))
     };
-    let refusal = drop(&testnet.configs[0], false);
-    assert!(matches!(refusal, Err(NodeError::WouldUndoHeld(..))), "{refusal:?}");
-    testnet.configs.iter().for_each(|it| _ = drop(it, true).unwrap());
-    testnet.start_the_rest();
-    (0..4).for_each(|index| _ = testnet.wait_for_handover(index, 1));
-    pay(&testnet, 0);
-    // Its batch is still in force, so it may be paid anew, in another block.
-    let found = testnet.ask(0, async |it| it.transfer(held.id()).await);
-    tidewater_testkit::expect_failure("rescue-1", "has been undone", || {
-        let stands = matches!(found, Ok(Lookup::Settled(_, it)) if it.results.statement.results.block == block);
-        assert!(stands, "it has been undone");
-    });
+    let mut refusals = drop_all(&testnet);
+    // They were stopped at once, so they have seldom had the second that the proof takes.
+    if matches!(refusals[..], [NodeError::WouldUndoHeld(..)]) {
+        (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+        wait_until("all have it", || (0..4).all(|index| has_receipt(&testnet, index, &held)));
+        std::thread::sleep(Duration::from_secs(5));
+        (0..4).for_each(|index| testnet.stop(index));
+        refusals = drop_all(&testnet);
+    }
+    assert!(refusals.is_empty(), "{refusals:?}");
+    for is_rebuilt in [false, true] {
+        if is_rebuilt {
+            crate::rebuilding::stop_and_wipe_all(&mut testnet);
+        }
+        testnet.start_the_rest();
+        pay(&testnet, 0);
+        for index in 0..4 {
+            wait_until("it has a receipt", || {
+                let found = testnet.ask(index, async |it| it.transfer(held.id()).await);
+                let Ok(Lookup::Settled(_, receipt)) = found else { return false };
+                // Its batch is still in force, so it may be paid anew, in another block.
+                assert_eq!(receipt.results.statement.results.block, block, "it has been undone");
+                true
+            });
+        }
+    }
+}
+
+#[test]
+fn s12_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit() {
+    keep_the_start_of_an_incomplete_commit(Testnet::write(4), 0);
+}
+
+/// In version 5 the epoch goes on, so a checkpoint must not bring the dropped blocks back.
+#[test]
+fn s12_nor_if_it_has_made_and_archived_a_checkpoint_inside_that_commit() {
+    let mut testnet = in_version_5(Testnet::write_with_small_cuts(4));
+    testnet.configs[0].archive.history_per_checkpoint = std::num::NonZeroU64::MIN;
+    keep_the_start_of_an_incomplete_commit(testnet, 3);
 }
 
 /// A stopped member that has dropped blocks, and what restores its data folder from before that.

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchDigest, Block, Commit, Height, Timestamp, Uptime, ValidatorIndex, Verified,
+    BatchDigest, Block, Commit, CommitCertificate, Height, Timestamp, Uptime, ValidatorIndex,
+    Verified,
 };
 
 pub(crate) use self::early::EarlyCommits;
@@ -81,6 +82,8 @@ pub(crate) struct Chain {
     executed: Tip,
     /// Of the last block that has been executed since the start.
     executed_proposer: Option<ValidatorIndex>,
+    /// The last executed block, unless the start was not given it.
+    executed_block: Option<Arc<Block>>,
     unexecuted: VecDeque<Unexecuted>,
     /// How many at the front of `unexecuted` the executor has been given.
     executing: usize,
@@ -114,6 +117,7 @@ impl Chain {
             committed: executed,
             executed,
             executed_proposer: None,
+            executed_block: restored.blocks().find(|it| it.height() == executed.height).cloned(),
             unexecuted: VecDeque::new(),
             executing: 0,
             tentative: TentativeBlocks::default(),
@@ -229,6 +233,46 @@ impl Chain {
         last
     }
 
+    /// The block before the first that has not been seen with all its batches, if there is one.
+    pub fn last_complete(&self) -> Option<&Arc<Block>> {
+        match self.unexecuted.iter().position(|it| !it.awaited.is_empty())? {
+            0 => self.executed_block.as_ref(),
+            count => Some(&self.unexecuted[count - 1].block),
+        }
+    }
+
+    /// Lets a commit end with that block (S12). It cannot while the disk is writing the block.
+    pub fn prove_complete(
+        &mut self,
+        proof: &Verified<CommitCertificate>,
+        actions: &mut Vec<Action>,
+    ) -> bool {
+        let last = proof.statement.0;
+        let Some(block) = self.last_complete().filter(|it| it.reference() == last) else {
+            return false;
+        };
+        let proof = CommitCertificate::clone(proof);
+        let write = |blocks| Write::Commit(Verified::assume(Commit { blocks, proof }));
+        if last.height <= self.synced {
+            actions.push(Action::Write(write(vec![block.clone()])));
+            return true;
+        }
+        let place = self.unwritten.partition_point(|it| it.height <= last.height);
+        let Some(Unwritten { write: Write::Commit(commit), weight, .. }) =
+            self.unwritten.get_mut(place).filter(|_| place >= self.writing)
+        else {
+            return false;
+        };
+        let mut rest = Commit::clone(commit);
+        let first = Vec::from_iter(rest.blocks.extract_if(.., |it| it.height() <= last.height));
+        (*weight, *commit) = (total_weight(&rest.blocks), Verified::assume(rest));
+        if !first.is_empty() {
+            let (height, weight) = (last.height, total_weight(&first));
+            self.unwritten.insert(place, Unwritten { write: write(first), height, weight });
+        }
+        true
+    }
+
     pub fn release(&mut self) {
         self.held_after = None;
     }
@@ -297,6 +341,7 @@ impl Chain {
         self.executing = self.executing.saturating_sub(1);
         self.executed = Tip::of(&block);
         self.executed_proposer = Some(block.header().proposer);
+        self.executed_block = Some(block.clone());
         self.backlog -= block.weight();
         block
     }

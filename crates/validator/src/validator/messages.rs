@@ -114,6 +114,9 @@ impl Validator {
         if matches!(message, Message::Ordering(Vote(_) | CommitVote(_))) {
             self.votes.on_vote(now, peer);
         }
+        if let Message::Ordering(CommitVote(vote)) = &message {
+            self.prefix.on_vote(now, peer, vote, actions);
+        }
         match message {
             Message::Dissemination(it)
                 if self.ordering.is_some() || matches!(it, Served { .. }) =>

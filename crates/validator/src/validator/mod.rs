@@ -19,6 +19,7 @@ use tidewater_protocol::{
 
 use crate::chain::{Chain, EarlyCommits};
 use crate::participation::VoteWatch;
+use crate::prefix::PrefixProver;
 use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::uplink::Uplink;
@@ -39,6 +40,7 @@ pub struct Validator {
     ordering: Option<Ordering>,
     chain: Chain,
     early_commits: EarlyCommits,
+    prefix: PrefixProver,
     catch_up: catch_up::Requester,
     ancestors: catch_up::AncestorFetcher,
     own_log: catch_up::OwnLogReader,
@@ -100,6 +102,7 @@ impl Machine for Validator {
             .min(if_room(self.chain.has_room(), self.own_log.next_wake()))
             .min(self.dissemination.next_wake())
             .min(self.chain.next_wake())
+            .min(self.prefix.next_wake())
             .min(self.chain_server.next_wake())
             .min(self.results.next_wake())
             .min(self.results_server.next_wake())
@@ -298,6 +301,9 @@ impl Validator {
             }
             JobOutcome::Results(checked) => self.results.on_checked(now, checked, actions),
             JobOutcome::Seal(checked) => self.seals.on_checked(*checked, actions),
+            JobOutcome::Prefix(checked) => {
+                self.prefix.on_checked(*checked, |proof| self.chain.prove_complete(proof, actions));
+            }
             JobOutcome::Handover(checked) => {
                 // If the mark names a later handover, only a chain that leads to it will do.
                 let is_open =

@@ -3,7 +3,10 @@
 //! At other times a quorum has the batches of every certified block. Now one member may have them. If
 //! it fails, the others must still be able to go on without it.
 
+use tidewater_ordering::Past;
+
 use super::Validator;
+use crate::Action;
 
 impl Validator {
     /// Tells the chain and ordering how far blocks are here with all their batches.
@@ -20,5 +23,13 @@ impl Validator {
             }
         }
         ordering.set_held(held);
+    }
+
+    /// S12.
+    pub(super) fn prove_prefix(&mut self, actions: &mut Vec<Action>) {
+        let last = self.chain.last_complete().map(|it| it.reference());
+        let may_vote = matches!(self.signer.past_in(self.committee.epoch()), Past::Accepted(_))
+            && self.ordering.is_some();
+        self.prefix.advance(self.now.uptime, last, may_vote, actions);
     }
 }

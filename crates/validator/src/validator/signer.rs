@@ -33,6 +33,10 @@ impl Validator {
                 questions.retain(|&asker, _| !is_over || self.committee.contains(asker));
                 self.read_index.on_mark_read(questions, self.answer_to_polls(), actions);
             }
+            Unsigned::Final(vote) => {
+                let now = self.now.uptime;
+                first.into_iter().for_each(|own| self.prefix.on_signed(now, vote, own, actions));
+            }
             Unsigned::Handover(_) => {
                 first.into_iter().for_each(|own| self.handover.on_signed(own, actions));
             }

@@ -9,6 +9,7 @@ use tidewater_protocol::{Committee, Epoch, LinkSigner, Now, Uptime, ValidatorInd
 use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
 use crate::participation::VoteWatch;
+use crate::prefix::PrefixProver;
 use crate::read_index::ReadIndex;
 use crate::uplink::Uplink;
 use crate::{Config, Restored, catch_up, handover, history, results, seals};
@@ -47,6 +48,7 @@ impl Validator {
             ordering,
             chain,
             early_commits: EarlyCommits::default(),
+            prefix: PrefixProver::new(committee.clone(), me),
             catch_up: catch_up::Requester::new(&committee, me),
             ancestors: catch_up::AncestorFetcher::new(&committee, me, last_blocks, committed),
             own_log: catch_up::OwnLogReader::new(restored.is_partial),
