@@ -54,6 +54,6 @@ pub use process::{allow_huge_pages, run, run_signer};
 pub use setup::{
     AdminConfig, Custody, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig,
     PeersConfig, Resources, ScrubConfig, SignerConfig, Site, SnapshotsConfig, ValidatorKeys,
-    set_up_signer,
+    WaitingSigner, prepare_signer, set_up_signer,
 };
 pub use stopped::Stopped;

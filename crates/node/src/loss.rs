@@ -6,7 +6,7 @@ use tidewater_history::{Shelf, Table};
 use tidewater_ordering::{Anchor, Entry, Mark, Reach};
 use tidewater_protocol::{Digest, Epoch, Epochs, Height, Rank};
 use tidewater_replica::Replica;
-use tidewater_signer::{Reply, Request};
+use tidewater_signer::Request;
 use tidewater_storage::{Folder, Store};
 
 use crate::accepted_loss::AcceptedLoss;
@@ -75,9 +75,11 @@ fn reset_mark(
     let (keys, founders) = (identity.keyring.first(), &identity.founders);
     let (custody, epoch) = (Custody::open(config, keys)?, store.epoch());
     let seat = identity.seat_in(Epochs::assume(founders.clone(), store.handovers()));
-    let mark_after = |request| match custody.call(founders.network(), &seat.keys, &request)? {
-        Reply::Status(status, _) => Ok(status.mark),
-        _ => Err(NodeError::Signer(std::io::Error::other("it has shown no mark"))),
+    let mark_after = |request| {
+        custody
+            .call(founders.network(), &seat.keys, &request)?
+            .into_mark()
+            .map_err(NodeError::Signer)
     };
     let held = seat.handover_hash();
     let mark = mark_after(Request::Status)?;

@@ -75,6 +75,14 @@ pub struct Status {
 }
 
 impl Reply {
+    /// The mark that it shows.
+    pub fn into_mark(self) -> io::Result<Mark> {
+        match self {
+            Self::Status(status, _) => Ok(status.mark),
+            _ => Err(io::Error::other("it has shown no mark")),
+        }
+    }
+
     /// The signatures on statements that it holds.
     pub fn into_signatures(self) -> Vec<Signature> {
         match self {

@@ -7,9 +7,7 @@ use tidewater_protocol::{Epochs, Governance, Height};
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{self as storage, Folder};
 
-use crate::error::In;
 use crate::layout::Layout;
-use crate::old::OldMark;
 use crate::replay::{Gap, Replay};
 use crate::restarts::{self, AwaitingArchive, Restarting};
 use crate::{Error, OldFolder, OldLog, Progress};
@@ -64,25 +62,6 @@ impl<'a> Member<'a> {
         Ok((self.folder.clone(), Some(self.node.objects()?)))
     }
 
-    /// An intact old mark shows that these keys have signed nothing in the new protocol. All members
-    /// start it together, so they could not learn that from one another (S8).
-    fn carry_mark_over(&self, converted: &NodeConfig, epochs: &Epochs) -> Result<(), Error> {
-        let keys = &self.node.keys()[0];
-        if !keys.has_signer() {
-            return Err(NodeError::NoSigner.into());
-        }
-        let (path, secret) = (self.config.mark_path(), keys.storage_secret());
-        let read = || OldMark::read(&path, &secret);
-        if read()?.is_some_and(|mark| mark.is_intact_in(self.folder.network)) {
-            begin_mark(converted, epochs)?;
-        }
-        // It must be gone before anything is signed, unless the new mark has taken its place.
-        if read()?.is_some() {
-            std::fs::File::create(&path).and_then(|file| file.sync_all()).in_file(&path)?;
-        }
-        Ok(())
-    }
-
     fn convert(
         &self,
         layout: &Layout<'_>,
@@ -134,7 +113,7 @@ pub struct Unfinished {
 
 impl Unfinished {
     /// What it must run with. If it lacks the handover, it starts again once peers have sent that,
-    /// because only a start carries the old mark over, and nothing may be signed before.
+    /// because only a start makes sure that it has a signer.
     pub fn hooks(&self) -> Hooks {
         if self.conversion.has_handover() {
             let Some(is_back) = self.awaited.clone().map(restarts::watch) else {
@@ -193,8 +172,8 @@ fn finish(
         let beside = NodeConfig { data: layout.new_folder(), ..given.clone() };
         if is_first_start && conversion.has_handover() {
             begin_mark(&beside, &conversion.epochs)?;
-        } else if conversion.has_handover() {
-            member.carry_mark_over(&beside, &conversion.epochs)?;
+        } else if conversion.has_handover() && !member.node.keys()[0].has_signer() {
+            return Err(NodeError::NoSigner.into());
         }
         if !conversion.is_finished() {
             *config = beside;

@@ -12,7 +12,6 @@ use tidewater_protocol::{Block, BlockHeader, Certified, Commit, CommitVote, Epoc
 use tidewater_storage::Options;
 
 use crate::member::Member;
-use crate::old::OldMark;
 use crate::replay::Replay;
 use crate::{Error, OldLog};
 
@@ -123,16 +122,6 @@ fn an_index_whose_header_was_never_written_is_made_anew() {
     let (_folder, config) = unpack();
     fs::write(config.data.join("upgrade-index"), vec![0; 1 << 20]).unwrap();
     assert!(crate::convert(&config, &mut drop).unwrap().unwrap().is_finished());
-}
-
-#[test]
-fn a_mark_that_was_copied_is_read_but_not_believed() {
-    let (_folder, config) = unpack();
-    let (member, path) = (Member::open(&config).unwrap().unwrap(), config.mark_path());
-    assert!(OldMark::read(&path, &[0; 32]).unwrap().is_none());
-    let mark = OldMark::read(&path, &member.node.keys()[0].storage_secret()).unwrap().unwrap();
-    let can_tell = path.metadata().unwrap().created().is_ok();
-    assert_eq!(mark.is_intact_in(member.folder.network), !can_tell);
 }
 
 #[test]

@@ -52,6 +52,10 @@ enum Command {
         /// The network has handed over to protocol version 6, although this validator missed that.
         #[arg(long)]
         missed_handover: bool,
+        /// Only make the folder, while the old program goes on running. The upgrade from protocol
+        /// version 1 needs that signer before `upgrade --declare-ready`.
+        #[arg(long, conflicts_with = "missed_handover")]
+        before_handover: bool,
     },
     /// Make a stopped signer count its mark as lost. Do so after you have had to restore it, and
     /// before `tidewater accept-loss`.
@@ -69,15 +73,26 @@ impl Signer {
             output.show(&json!({ "signer": dir }), "The mark is lost now. Start the signer.")?;
             return Ok(Ending::Success);
         }
-        if let Some(Command::SetUp { config, address, dir, missed_handover }) = self.command {
-            anyhow::ensure!(
-                missed_handover || !may_need_old_program(&NodeConfig::read(&config)?)?,
-                "this validator is still in protocol version 1. Only the old program votes in that, \
-                 and it cannot use a signer, so upgrade the network first. If the others have handed \
-                 over without this validator, add --missed-handover"
-            );
-            tidewater_node::set_up_signer(&config, &dir, Some(&address))?;
-            output.show(&json!({ "signer": dir }), format!("{}  {ADVICE}", dir.display()))?;
+        if let Some(Command::SetUp { config, address, dir, missed_handover, before_handover }) =
+            self.command
+        {
+            let has_made_folder = if before_handover {
+                tidewater_node::prepare_signer(&config, &dir, &address).map(|()| true)?
+            } else {
+                anyhow::ensure!(
+                    missed_handover || !may_need_old_program(&NodeConfig::read(&config)?)?,
+                    "this validator is still in protocol version 1. Only the old program votes in \
+                     that, and it cannot use a signer, so upgrade the network first. To make the \
+                     signer that this needs, add --before-handover. If the others have handed over \
+                     without this validator, add --missed-handover"
+                );
+                tidewater_node::set_up_signer(&config, &dir, Some(&address))?
+            };
+            let text = match has_made_folder {
+                true => format!("{}  {ADVICE}", dir.display()),
+                false => format!("Only the signer at {address} has the voting key now."),
+            };
+            output.show(&json!({ "signer": has_made_folder.then_some(dir) }), text)?;
             return Ok(Ending::Success);
         }
         if self.exit_with_stdin {

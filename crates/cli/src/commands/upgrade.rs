@@ -8,14 +8,16 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_node::{NodeConfig, Stopped};
+use tidewater_node::{NodeConfig, Stopped, WaitingSigner};
 use tidewater_protocol::{
-    FIRST_LIVE_VERSION, Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready, ReceiptError,
-    TransferId, WalletKey,
+    Digest, FIRST_LIVE_VERSION, Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready,
+    ReceiptError, TransferId, WalletKey,
 };
 use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished, format_2};
 
+use super::signer::host_and_port;
 use super::terms;
+use super::verdict::Verdict;
 use crate::connection::Connection;
 use crate::output::{self, Ending, Output};
 
@@ -31,6 +33,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const AFTER_A_GAP: &str = "The old program repairs that from its peers, so let it run until its \
     /whole answers. Otherwise the new one fetches the history from its peers after the handover";
 
+const WITHOUT_SIGNER: &str = "this validator needs a running signer before it declares itself ready. \
+    Run `tidewater signer set-up --before-handover`, start that signer, and name it with --signer";
+
 #[derive(Args)]
 pub struct Upgrade {
     /// The validator's settings.
@@ -40,6 +45,9 @@ pub struct Upgrade {
     /// have, the old validators halt.
     #[arg(long)]
     declare_ready: bool,
+    /// Where the signer runs that `signer set-up --before-handover` has made. It gets its mark first.
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port, requires = "declare_ready")]
+    signer: Option<String>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -60,8 +68,12 @@ impl Upgrade {
         if declares {
             self.connection.chain.genesis.default_to(&config.genesis);
             let keys = Stopped::read(&config)?.keys();
+            let call = || -> anyhow::Result<_> {
+                Ok(WaitingSigner::call(&config, self.signer.as_deref().context(WITHOUT_SIGNER)?)?)
+            };
+            let signer = (!keys[0].has_signer()).then(call).transpose()?;
             let keys: Vec<_> = keys.iter().map(|keys| keys.declaring_key()).collect();
-            crate::block_on(self.declare(&conversion, &keys))?;
+            crate::block_on(self.declare(&conversion, &keys, signer))?;
         }
 
         let Conversion { height, gap, .. } = conversion;
@@ -87,7 +99,12 @@ impl Upgrade {
     }
 
     /// The old program never declares itself ready for a version that it lacks (G9).
-    async fn declare(&self, conversion: &Conversion, keys: &[WalletKey]) -> anyhow::Result<Ending> {
+    async fn declare(
+        &self,
+        conversion: &Conversion,
+        keys: &[WalletKey],
+        signer: Option<WaitingSigner>,
+    ) -> anyhow::Result<Ending> {
         let (client, is_whole) = (self.connection.client().await?, conversion.gap.is_none());
         let network = conversion.governance.network();
         ensure!(
@@ -108,20 +125,51 @@ impl Upgrade {
             pending.next.validators.iter().any(|member| member.link_key == key.id().into())
         };
         let key = keys.iter().find(named).context("the next committee does not name these keys")?;
+        if let Some(signer) = signer.filter(|it| !it.has_mark()) {
+            self.begin_mark(&client, &governance, key, signer).await?;
+        }
         let ready = Ready { subject: pending.hash, is_history_whole: is_whole };
-        if governance.declarations_due(key.id().into(), is_whole, NEWEST_VERSION).contains(&ready) {
-            self.submit(&client, &governance, ready, key).await?;
+        if governance.declarations_due(key.id().into(), is_whole, NEWEST_VERSION).contains(&ready)
+            && let Some(verdict) = self.submit(&client, &governance, ready, key).await?
+            && verdict.ending() != Ending::Success
+        {
+            bail!("the declaration has failed:\n{}", verdict.text(&client.network().committee()));
         }
         Ok(Ending::Success)
     }
 
+    /// A declaration for nothing is rejected. Its receipt proves that the former protocol went on after
+    /// the signer was called, so that these keys had not signed in the new one.
+    async fn begin_mark(
+        &self,
+        client: &Client,
+        governance: &Governance,
+        key: &WalletKey,
+        signer: WaitingSigner,
+    ) -> anyhow::Result<()> {
+        let nothing = Ready { subject: Digest(rand::random()), is_history_whole: false };
+        let verdict = self.submit(client, governance, nothing, key).await?;
+        let epochs = client.network().epochs();
+        let verdict = verdict.filter(|_| epochs.newest().configuration().is_former()).context(
+            "the network has handed over already, so this signer gets no mark. If these keys have \
+             had another signer, use that. Otherwise the validator votes once a quorum of the others runs",
+        )?;
+        ensure!(
+            verdict.ending() == Ending::Rejected,
+            "the old validators have given no receipt; run this again:\n{}",
+            verdict.text(epochs.newest())
+        );
+        Ok(signer.begin_mark(&epochs)?)
+    }
+
+    /// There is no verdict if the old validators hand over first.
     async fn submit(
         &self,
         client: &Client,
         governance: &Governance,
         ready: Ready,
         key: &WalletKey,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Option<Verdict>> {
         let lifetime = governance.configuration().parameters.max_deadline_ahead() / 2;
         let deadline = client.now().await + lifetime;
         let order = GovernanceEntry::Ready(ready).order(governance.network(), key.id(), deadline);
@@ -133,14 +181,10 @@ impl Upgrade {
                 let _ = client.refresh().await;
             }
         };
-        let verdict = tokio::select! {
-            () = handover => return Ok(()),
-            verdict = terms::submit(client, self.connection.genesis(), transfer) => verdict,
-        };
-        if verdict.ending() != Ending::Success {
-            bail!("the declaration has failed:\n{}", verdict.text(&client.network().committee()));
-        }
-        Ok(())
+        Ok(tokio::select! {
+            () = handover => None,
+            verdict = terms::submit(client, self.connection.genesis(), transfer) => Some(verdict),
+        })
     }
 }
 

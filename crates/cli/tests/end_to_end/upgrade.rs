@@ -7,14 +7,16 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
-use tidewater_node::{NodeConfig, ValidatorKeys, set_up_signer};
-use tidewater_protocol::Digest;
+use tidewater_node::{NodeConfig, WaitingSigner, prepare_signer, set_up_signer};
+use tidewater_protocol::Epochs;
+use tidewater_signer::Server;
 use tidewater_testkit::S3Server;
 
 use crate::connector::Connector;
 use crate::harness::{ALICE, Folder, Process, curl, eventually};
 
 const MARIA: &str = "localnet/wallets/maria.key";
+pub const ANY_PORT: &str = "127.0.0.1:0";
 pub const HALTED: &str = "0ee91255-halted";
 pub const WITH_CHUNKS: &str = "a697ce8b-halted";
 
@@ -343,25 +345,26 @@ fn another_validators_folder_is_refused_untouched() {
     assert!(!home(&folder, 0, "data/upgrade").exists());
 }
 
-/// Unpacking has made the mark a copy. This makes it one from a file system that has no times of
-/// creation, which is believed like one that never moved.
-pub fn forget_creation_of_mark(folder: &Folder, member: usize) {
-    let path = home(folder, member, "validator.mark");
-    let slot = fs::read(&path).unwrap();
-    let fields: [u8; 61] = [&slot[32..40], &[0], &slot[49..101]].concat().try_into().unwrap();
-    let secret =
-        ValidatorKeys::read(&home(folder, member, "validator.key")).unwrap().storage_secret();
-    fs::write(path, [&Digest::of("mark 3", &(secret, fields)).0[..], &fields].concat()).unwrap();
+/// What steps 1 and 3 of the upgrade do to a signer. The receipt that step 3 asks for takes the old
+/// program, so `scripts/upgrade-check` tests that.
+pub fn mark_signer(folder: &Folder, member: usize) {
+    let (settings, signer) =
+        (home(folder, member, "node.toml"), folder.path(format!("signer-{member}")));
+    prepare_signer(&settings, &signer, ANY_PORT).unwrap();
+    let server = Server::open(&signer, ANY_PORT.parse().unwrap()).unwrap();
+    let waiting =
+        WaitingSigner::call(&NodeConfig::read(&settings).unwrap(), &server.address().to_string());
+    waiting.unwrap().begin_mark(&Epochs::new(folder.genesis().committee().unwrap())).unwrap();
 }
 
-/// The quorum is two members with their old marks, and one whose mark is a copy.
+/// The quorum is two members with marks, and one without.
 #[test]
 fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_the_end() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
     let before = files(&home(&folder, 0, "data"));
     assert!(spoil(&home(&folder, 2, "data"), |kind, _| kind == 1) > 0);
     assert!(upgrade(&folder, 2, 1)["gap"].is_u64());
-    (0..2).for_each(|member| forget_creation_of_mark(&folder, member));
+    (0..2).for_each(|member| mark_signer(&folder, member));
     (0..4).for_each(|member| give_signer(&folder, member));
     let handover = upgrade(&folder, 0, 0)["handover"].as_str().unwrap().to_owned();
     folder.run(&format!("--json accept-loss {} --newest-handover {handover}", config(2))).json(0);
@@ -377,13 +380,13 @@ fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_
     assert!(home(&folder, 3, "data/before-upgrade").exists());
 }
 
-/// Member 2's old mark is a copy, so it needs all three others (S8).
+/// Member 2's signer has no mark, so it needs all three others (S8).
 #[test]
 fn a_member_that_missed_the_end_keeps_its_mark_and_lets_in_one_with_a_gap_and_no_mark() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
     assert!(spoil(&home(&folder, 2, "data"), |kind, _| kind == 1) > 0);
     for member in [0, 1, 3] {
-        forget_creation_of_mark(&folder, member);
+        mark_signer(&folder, member);
     }
     (0..4).for_each(|member| give_signer(&folder, member));
     let _nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
@@ -391,13 +394,12 @@ fn a_member_that_missed_the_end_keeps_its_mark_and_lets_in_one_with_a_gap_and_no
         (0..4).for_each(|member| wait_for(page, member));
     }
     assert_carries_on(&folder);
-    assert!(fs::read(home(&folder, 3, "validator.mark")).unwrap().is_empty());
 }
 
 #[test]
 fn an_old_mark_is_not_believed_in_a_copy_nor_in_an_image_of_two_days_ago() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
-    forget_creation_of_mark(&folder, 0);
+    crate::without_signers::forget_creation_of_mark(&folder, 0);
     let taken_at = SystemTime::now() - Duration::from_secs(2 * 24 * 3600);
     fs::File::open(home(&folder, 0, "validator.mark")).unwrap().set_modified(taken_at).unwrap();
     for member in 0..2 {
@@ -416,9 +418,45 @@ fn no_signer_takes_the_voting_key_while_the_old_program_may_need_it() {
     };
     let before = files(&home(&folder, 3, ""));
     set_up(3, "").assert_fails_with("upgrade the network first");
+    set_up(3, "--before-handover").json(0);
     assert!(files(&home(&folder, 3, "")) == before);
     set_up(3, "--missed-handover").json(0);
     set_up(0, "").json(0);
+}
+
+#[test]
+fn a_signer_that_runs_already_gets_no_second_folder_even_if_the_set_up_is_cut_short() {
+    let (folder, settings) = (unpack(HALTED), "localnet/validator-0/node.toml");
+    mark_signer(&folder, 0);
+    let server = Server::open(&folder.path("signer-0"), ANY_PORT.parse().unwrap()).unwrap();
+    let before = folder.read(settings);
+    for _ in 0..2 {
+        let set_up = format!("--json signer set-up {} --address {}", config(0), server.address());
+        assert!(folder.run(&set_up).json(0)["signer"].is_null() && !folder.path("signer").exists());
+        assert!(!folder.read("localnet/validator-0/validator.key").contains("signing_seed"));
+        assert!(folder.read(settings).contains(&server.address().to_string()));
+        folder.write(settings, &before);
+    }
+}
+
+#[test]
+fn s9_no_member_declares_without_a_signer_and_none_gets_a_mark_after_the_handover() {
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    let declare = format!("upgrade {} --declare-ready", config(3));
+    folder.run(&declare).assert_fails_with("needs a running signer");
+    let _nodes = [0, 1, 2].map(|member| {
+        mark_signer(&folder, member);
+        give_signer(&folder, member);
+        start(&folder, member)
+    });
+    (0..3).for_each(|member| wait_for("ready", member));
+    let settings = home(&folder, 3, "node.toml");
+    prepare_signer(&settings, &folder.path("late"), ANY_PORT).unwrap();
+    let server = Server::open(&folder.path("late"), ANY_PORT.parse().unwrap()).unwrap();
+    let address = server.address().to_string();
+    folder.run(&format!("{declare} --signer {address}")).assert_fails_with("gets no mark");
+    let late = WaitingSigner::call(&NodeConfig::read(&settings).unwrap(), &address);
+    assert!(!late.unwrap().has_mark());
 }
 
 #[test]

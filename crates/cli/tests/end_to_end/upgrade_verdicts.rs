@@ -12,8 +12,8 @@ use tidewater_rpc::proto::GetGovernanceResponse;
 
 use crate::harness::{ALICE, Folder, Process, eventually};
 use crate::upgrade::{
-    HALTED, WITH_CHUNKS, assert_carries_on, config, files, forget_creation_of_mark, give_signer,
-    home, renew_receipts, start, take_turn, unpack, upgrade, wait_for_at,
+    HALTED, WITH_CHUNKS, assert_carries_on, config, files, give_signer, home, mark_signer,
+    renew_receipts, start, take_turn, unpack, upgrade, wait_for_at,
 };
 
 fn start_all(folder: &Folder, first_port: usize) -> [Process; 4] {
@@ -27,7 +27,7 @@ fn start_all(folder: &Folder, first_port: usize) -> [Process; 4] {
 /// Step 4 of the upgrade from version 1. Validator 3 has missed the handover.
 fn switch_all(folder: &Folder) -> [Process; 4] {
     for member in 0..4 {
-        forget_creation_of_mark(folder, member);
+        mark_signer(folder, member);
         give_signer(folder, member);
     }
     start_all(folder, 6800)

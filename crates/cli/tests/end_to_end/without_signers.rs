@@ -3,10 +3,13 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use tidewater_node::ValidatorKeys;
+use tidewater_protocol::Digest;
+
 use crate::harness::{ALICE, BOB, Folder, Process, eventually};
 use crate::upgrade::{
-    HALTED, assert_carries_on, config, files, forget_creation_of_mark, give_signer, home,
-    learn_handover_and_accept_loss, renew_receipts, start, take_turn, unpack, wait_for_at,
+    HALTED, assert_carries_on, config, files, give_signer, home, learn_handover_and_accept_loss,
+    mark_signer, renew_receipts, start, take_turn, unpack, wait_for_at,
 };
 
 const WITHOUT_SIGNERS: &str = "b1e7e849-without-signers";
@@ -31,31 +34,57 @@ fn copy(folder: &Folder, from: String, to: String) {
     assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
 }
 
+/// Unpacking has made the old mark a copy. This makes it one from a file system that has no times of
+/// creation, which looks like one that never moved.
+pub fn forget_creation_of_mark(folder: &Folder, member: usize) {
+    let path = home(folder, member, "validator.mark");
+    let slot = fs::read(&path).unwrap();
+    let fields: [u8; 61] = [&slot[32..40], &[0], &slot[49..101]].concat().try_into().unwrap();
+    let secret =
+        ValidatorKeys::read(&home(folder, member, "validator.key")).unwrap().storage_secret();
+    fs::write(path, [&Digest::of("mark 3", &(secret, fields)).0[..], &fields].concat()).unwrap();
+}
+
 /// Members 0 and 1 are restored, and get new signers. Member 2 is down then, and 3 starts only now.
 #[test]
 fn s10_second_signers_for_images_from_the_upgrade_give_no_second_receipt() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
     for member in 0..4 {
         forget_creation_of_mark(&folder, member);
+        mark_signer(&folder, member);
         copy(&folder, format!("localnet/validator-{member}"), format!("image-{member}"));
         give_signer(&folder, member);
     }
-    let pay_with = |members: [usize; 3], amount: u32| {
-        let _nodes = members.map(|member| start(&folder, member));
-        members.into_iter().for_each(|member| wait_for_at(6800, "ready", member));
+    let nodes = [0, 1, 2].map(|member| start(&folder, member));
+    (0..3).for_each(|member| wait_for_at(6800, "ready", member));
+    let pay = |amount: u32| {
         let send = format!("--json send --from {ALICE} --to {BOB} --amount {amount}");
         folder.run(&send).json(0)["receipt"]["inclusion"]["entry"]["position"].as_u64().unwrap()
     };
-    let first = pay_with([0, 1, 2], 1);
+    let first = pay(1);
+    drop(nodes);
     for member in 0..2 {
         fs::remove_dir_all(home(&folder, member, "")).unwrap();
-        fs::remove_dir_all(folder.path(format!("signer-{member}"))).unwrap();
+        let [own, first] = ["signer", "first"].map(|it| folder.path(format!("{it}-{member}")));
+        fs::rename(own, first).unwrap();
         copy(&folder, format!("image-{member}"), format!("localnet/validator-{member}"));
         give_signer(&folder, member);
     }
-    tidewater_testkit::expect_failure("recovery-1", "two receipts", || {
-        assert_ne!(pay_with([0, 1, 3], 2), first, "one position has two receipts");
-    });
+    let nodes = [0, 1, 3].map(|member| start(&folder, member));
+    for pause_s in [0, 5] {
+        std::thread::sleep(std::time::Duration::from_secs(pause_s));
+        (0..2).for_each(|member| wait_for_readiness(&folder, member, "forgot: its mark is lost"));
+    }
+
+    // With their first signers, and the member that has the payment, they go on after it.
+    drop(nodes);
+    for member in 0..2 {
+        let [own, first] = ["signer", "first"].map(|it| folder.path(format!("{it}-{member}")));
+        fs::remove_dir_all(&own).and_then(|()| fs::rename(first, own)).unwrap();
+    }
+    let _nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
+    (0..4).for_each(|member| wait_for_at(6800, "ready", member));
+    assert!(pay(2) > first, "one position has two receipts");
 }
 
 /// The images are written over the very files, so nothing about the old marks gives them away.
@@ -64,6 +93,7 @@ fn s10_upgraded_members_restart_together_and_their_images_from_the_upgrade_never
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
     for member in 0..3 {
         forget_creation_of_mark(&folder, member);
+        mark_signer(&folder, member);
         copy(&folder, format!("localnet/validator-{member}"), format!("image-{member}"));
         assert_refuses_to_start(&folder, member);
         give_signer(&folder, member);

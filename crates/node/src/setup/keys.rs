@@ -1,6 +1,7 @@
 //! A validator's two secret keys, and the file that holds them.
 
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
@@ -98,15 +99,20 @@ impl ValidatorKeys {
 
     /// Makes a signer's folder with these voting keys, and with no mark.
     pub(super) fn entrust(all: &[Self], folder: &Path) -> Result<Keys, FileError> {
+        let mut keys = Self::for_signer(all).in_file(folder)?;
+        keys.create(folder).in_file(folder).map(|()| keys)
+    }
+
+    /// The keys of that signer. The same key files always give the same.
+    pub(super) fn for_signer(all: &[Self]) -> io::Result<Keys> {
         let seeds = Vec::from_iter(all.iter().filter_map(|it| it.signing_seed));
         if seeds.is_empty() {
-            return Err(FileError::new(folder, "the validator's key files hold no voting key"));
+            return Err(io::Error::other("the validator's key files hold no voting key"));
         }
         let mut keys = Keys::new(Digest::of("signer's link key", &seeds).0);
         all.iter()
-            .try_for_each(|it| keys.add(it.link_key(), it.signing_seed.map(|seed| seed.0)))
-            .in_file(folder)?;
-        keys.create(folder).in_file(folder).map(|()| keys)
+            .try_for_each(|it| keys.add(it.link_key(), it.signing_seed.map(|seed| seed.0)))?;
+        Ok(keys)
     }
 
     /// Whether this file would lose nothing if it left its voting key to that signer.

@@ -12,6 +12,7 @@ mod new_signer;
 mod opening;
 mod rehearsal;
 mod trust;
+mod waiting_signer;
 
 pub use config::{
     AdminConfig, LogConfig, LogFormat, NodeConfig, PeersConfig, Resources, ScrubConfig,
@@ -24,6 +25,7 @@ pub(crate) use files::{InFile, parse_file, write_file};
 pub(crate) use identity::{Identity, Seat};
 pub use keys::ValidatorKeys;
 pub use network::{Network, NetworkPlan, Site};
-pub use new_signer::set_up_signer;
+pub use new_signer::{prepare_signer, set_up_signer};
 pub(crate) use opening::OpeningFile;
 pub(crate) use trust::store_trusted_handovers;
+pub use waiting_signer::WaitingSigner;

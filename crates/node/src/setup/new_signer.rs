@@ -8,10 +8,18 @@ use tidewater_protocol::{Digest, Genesis};
 use tidewater_signer::{Keys, Marks, name_network};
 
 use super::files::{FileError, InFile, parse_file};
-use super::{NodeConfig, SignerConfig, ValidatorKeys, keyring, rehearsal};
+use super::{NodeConfig, SignerConfig, ValidatorKeys, WaitingSigner, keyring, rehearsal};
 use crate::NodeError;
 
+/// Copies a validator's voting keys into `folder`, for a [`WaitingSigner`] at `address`. The validator's
+/// own files stay as they are, so its former program can go on running.
+pub fn prepare_signer(settings: &Path, folder: &Path, address: &str) -> Result<(), NodeError> {
+    let config = read_settings(settings, Some(address))?;
+    fill_folder(&config, &keyring::Keyring::read(&config.keys)?.scan(), folder).map(drop)
+}
+
 /// Moves a stopped validator's voting keys into `folder`, for a signer whose mark is lost at first.
+/// Says whether that was needed: it is not if their signer runs already.
 ///
 /// The signer is to run at `address`. Without one, as in a test network, the validator runs it.
 /// If this is cut short, the same call finishes it.
@@ -19,7 +27,34 @@ pub fn set_up_signer(
     settings: &Path,
     folder: &Path,
     address: Option<&str>,
-) -> Result<(), NodeError> {
+) -> Result<bool, NodeError> {
+    let config = read_settings(settings, address)?;
+    let _stopped =
+        config.data.exists().then(|| tidewater_storage::Folder::open(&config.data)).transpose()?;
+    keyring::Keyring::read(&config.keys)?;
+    let paths = keyring::list(&config.keys);
+    let all = paths.iter().map(|path| ValidatorKeys::read(path)).collect::<Result<Vec<_>, _>>()?;
+    let open = |path: &Path| File::options().append(true).open(path).in_file(path);
+    paths.iter().try_for_each(|path| open(path).map(drop))?;
+    let mut file = open(settings)?;
+
+    let (signer, needs_folder) = match address.map(|it| WaitingSigner::of(&config, &all, it)) {
+        Some(Ok(running)) => (running.caller.signer, false),
+        _ => (fill_folder(&config, &all, folder)?.link_key(), true),
+    };
+    for (keys, path) in all.iter().zip(&paths) {
+        keys.without_voting_key(Some(signer)).replace(path)?;
+    }
+    let setting = match address {
+        Some(address) => SignerConfig::Address(address.into()),
+        None => SignerConfig::Folder(path_from(settings, folder).in_file(folder)?),
+    };
+    let text = format!("\n[signer]\n{}", toml::to_string(&setting).in_file(settings)?);
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).in_file(settings)?;
+    Ok(needs_folder)
+}
+
+fn read_settings(settings: &Path, address: Option<&str>) -> Result<NodeConfig, NodeError> {
     let config = NodeConfig::read(settings)?;
     if config.signer.is_some() {
         return Err(FileError::new(settings, "it names a signer already").into());
@@ -29,24 +64,23 @@ pub fn set_up_signer(
                        an old mark back";
         return Err(FileError::new(settings, problem).into());
     }
-    let _stopped =
-        config.data.exists().then(|| tidewater_storage::Folder::open(&config.data)).transpose()?;
+    Ok(config)
+}
+
+fn fill_folder(
+    config: &NodeConfig,
+    all: &[ValidatorKeys],
+    folder: &Path,
+) -> Result<Keys, NodeError> {
     let genesis = config
         .genesis
         .exists()
         .then(|| parse_file(&config.genesis, Genesis::from_json))
         .transpose()?;
-    keyring::Keyring::read(&config.keys)?;
-    let paths = keyring::list(&config.keys);
-    let all = paths.iter().map(|path| ValidatorKeys::read(path)).collect::<Result<Vec<_>, _>>()?;
-    let open = |path: &Path| File::options().append(true).open(path).in_file(path);
-    paths.iter().try_for_each(|path| open(path).map(drop))?;
-    let mut file = open(settings)?;
     let mark = match fs::read(config.mark_path()) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         read => read.in_file(&config.mark_path())?,
     };
-
     let signer = match Keys::read(folder) {
         Ok(found) if all.iter().all(|it| it.is_entrusted_to(&found)) => {
             // The run that made it may have been killed before its syncs.
@@ -59,20 +93,12 @@ pub fn set_up_signer(
             let problem = "its voting key is in a signer's folder already; name that with --dir";
             return Err(FileError::new(&config.keys, problem).into());
         }
-        _ => ValidatorKeys::entrust(&all, folder)?,
+        _ => ValidatorKeys::entrust(all, folder)?,
     };
     genesis.iter().try_for_each(|it| name_network(folder, it)).map_err(NodeError::Signer)?;
     let secret = Digest::of("local signer", &all[0].storage_secret());
     Marks::inherit(folder, &signer, &mark, secret).map_err(NodeError::Signer)?;
-    for (keys, path) in all.iter().zip(&paths) {
-        keys.without_voting_key(Some(signer.link_key())).replace(path)?;
-    }
-    let setting = match address {
-        Some(address) => SignerConfig::Address(address.into()),
-        None => SignerConfig::Folder(path_from(settings, folder).in_file(folder)?),
-    };
-    let text = format!("\n[signer]\n{}", toml::to_string(&setting).in_file(settings)?);
-    Ok(file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).in_file(settings)?)
+    Ok(signer)
 }
 
 /// The way from the folder of `file` to `target`, so that a copy of a network keeps to itself.

@@ -5,12 +5,10 @@ mod chunks;
 mod folder;
 mod index;
 mod log;
-mod mark;
 mod record;
 mod segments;
 mod votes;
 
 pub use folder::OldFolder;
 pub use log::OldLog;
-pub(crate) use mark::OldMark;
 pub(crate) use votes::certified_blocks;
