@@ -6,7 +6,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 - A member that catches up from genesis, without joining, may stop as forked on a history like that of recovery-9.
 - A refilled member of version 1 converts to very long lists of checkpoints.
-- A member that leaves erases its key before any archive has the handover. If over f leave and that handover is lost, only their backups make a quorum.
 
 ## Storage
 

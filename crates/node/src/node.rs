@@ -109,7 +109,7 @@ impl Node {
             links,
             admission,
             evidence,
-            signer,
+            signer: signer.into(),
             turn,
             queries,
             store,
@@ -142,12 +142,14 @@ impl Node {
         // It would record a turn anew.
         drop(self.admin_runtime);
         self.parts.turn.on_stop()?;
-        self.parts.erase_retired_keys(&self.parts.seat());
+        let (signer, seat) = (self.parts.signer.clone(), self.parts.seat());
+        let genesis = self.parts.identity.genesis.clone();
         let (synced, archiving) = (self.parts.store.sync(), self.parts.archiving.clone());
         let readiness = self.parts.queries.progress.borrow().status.readiness;
         // Clients and peers should turn elsewhere at once.
         drop((self.runtime, self.parts));
         let archived = archiving.finish(readiness != Readiness::Starting);
+        signer.erase_retired(&seat, &genesis, archiving.archiver.archived_epoch());
         match synced {
             Err(error) if error.is_fatal() => Err(error.into()),
             _ => archived,

@@ -48,7 +48,7 @@ pub(crate) struct Parts {
     pub(crate) links: Links,
     pub(crate) admission: Arc<AdmissionDriver>,
     pub(crate) evidence: EvidenceLocker,
-    pub(crate) signer: Signer,
+    pub(crate) signer: Arc<Signer>,
     pub(crate) turn: TurnFile,
     pub(crate) queries: Queries,
     pub(crate) store: Store,
@@ -98,19 +98,8 @@ impl Parts {
 
     /// Erases the voting keys that handovers have retired.
     pub(crate) fn erase_retired_keys(&self, seat: &Seat) {
-        // The former release may run again, and cannot read a file whose key is erased.
-        if seat.committee.configuration().is_former() {
-            return;
-        }
-        // Until then, a loss of all data folders would take a member back to the epoch before (A5).
-        if seat.is_member() && self.archiving.archiver.archived_epoch() < seat.committee.epoch() {
-            return;
-        }
-        // A chain that the mark does not vouch for may be forged.
-        if !self.signer.standing().contact.anchor().is_some_and(|it| it.is_in(&seat.epochs)) {
-            return;
-        }
-        self.signer.erase_retired(seat, &self.identity.genesis);
+        let archived = self.archiving.archiver.archived_epoch();
+        self.signer.erase_retired(seat, &self.identity.genesis, archived);
     }
 
     /// Why its operator should not count on a rebuild from the archive, as far as that is known (A6).

@@ -106,9 +106,21 @@ impl Signer {
         })
     }
 
-    /// Has the keys erased that handovers have retired. It blocks.
-    pub(crate) fn erase_retired(&self, seat: &Seat, genesis: &Genesis) {
+    /// Has the keys erased that handovers have retired, once those are `archived`. It blocks.
+    pub(crate) fn erase_retired(&self, seat: &Seat, genesis: &Genesis, archived: Epoch) {
+        // The former release may run again, and cannot read a file whose key is erased.
+        if seat.committee.configuration().is_former() {
+            return;
+        }
+        // Until then, a loss of all data folders would take the network back to the epoch before (A5).
+        if archived < seat.committee.epoch() {
+            return;
+        }
         let (standing, epoch) = (self.standing(), Some(seat.committee.epoch()));
+        // A chain that the mark does not vouch for may be forged.
+        if !standing.contact.anchor().is_some_and(|it| it.is_in(&seat.epochs)) {
+            return;
+        }
         if standing.shown == epoch || !standing.voters.iter().any(|&key| seat.has_retired(key)) {
             return;
         }

@@ -116,6 +116,41 @@ fn a5_a_network_that_loses_every_folder_and_a_handover_goes_on_from_the_epoch_be
     operators.read_back(1, 2, &[(archived, receipt)]);
 }
 
+/// Without the two that have left, the five founders would have no quorum.
+#[test]
+fn a5_members_that_have_left_keep_their_keys_while_their_handovers_can_be_lost() {
+    let mut operators = Operators::run(Operators::write(5), &[1; 5]);
+    let archived = operators.testnet.transfer();
+    let receipt = operators.testnet.pay(0, &archived).unwrap();
+    stop_and_wipe_all(&mut operators.testnet);
+    (0..5).for_each(|node| operators.start(node, 1));
+    operators.testnet.start_the_rest();
+    let configs = operators.testnet.configs.clone();
+    let away = |config: &NodeConfig| format!("{}-away", config.archive.location);
+    configs.iter().for_each(|it| fs::rename(&it.archive.location, away(it)).unwrap());
+    for (epoch, leaver) in [(1, 4), (2, 3)] {
+        let member = operators.governance_key(leaver).id();
+        operators.amend(vec![tidewater_protocol::Change::Remove(member)]);
+        operators.wait_for_epoch(epoch);
+        operators.testnet.wait_for_readiness(leaver, "following");
+    }
+    for node in operators.testnet.nodes.iter_mut().filter_map(Option::take) {
+        assert!(matches!(node.run_until(async {}), Err(NodeError::Unarchived(_))));
+    }
+    assert_eq!(founders_secrets(&operators, &[]).len(), 5, "a key is erased");
+
+    for (node, config) in configs.iter().enumerate() {
+        fs::remove_dir_all(&config.data).unwrap();
+        fs::rename(away(config), &config.archive.location).unwrap();
+        fs::remove_file(operators.testnet.mark_path(node)).unwrap();
+        accept_loss(config, operators.testnet.genesis.hash()).unwrap();
+    }
+    (0..5).for_each(|node| operators.start(node, 1));
+    operators.testnet.start_the_rest();
+    operators.wait_for_epoch(1);
+    operators.read_back(4, 1, &[(archived, receipt)]);
+}
+
 #[test]
 fn h9_a_wiped_validator_takes_no_chain_that_its_mark_does_not_name() {
     let mut operators = Operators::found([1; 4]);
