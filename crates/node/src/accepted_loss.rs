@@ -16,6 +16,8 @@ use crate::{FileError, NodeConfig, NodeError};
 const FILE: &str = "accepted-loss";
 /// Room for a third of the largest committee.
 const MOST_BYTES: u64 = 64 << 10;
+/// A signer that runs, and fails to answer so often in a row, never will.
+const MOST_FAILURES: u32 = 3;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,19 +64,16 @@ impl AcceptedLoss {
         Ok(self.write(&config.data)?)
     }
 
-    /// Gives a folder that is rebuilt or restored the archive's copy. An archive that is down stops no start.
+    /// Gives a folder that is rebuilt the archive's copy. An archive that is down stops no start.
     pub(crate) fn take_up(
         config: &NodeConfig,
         identity: &Identity,
         archive: &dyn Objects,
-        is_rebuild: bool,
     ) -> Result<Option<Self>, NodeError> {
         let read = archive.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed);
         let copy = read.ok().and_then(|it| serde_json::from_slice::<(Digest, Self)>(&it).ok());
         let own = copy.filter(|(checksum, loss)| *checksum == loss.checksum(identity));
-        let own =
-            own.map(|(_, loss)| Self { drop_id: loss.drop_id.filter(|_| is_rebuild), ..loss });
-        Ok(own.map(|loss| loss.write(&config.data).map(|()| loss)).transpose()?)
+        Ok(own.map(|(_, loss)| loss.write(&config.data).map(|()| loss)).transpose()?)
     }
 
     /// The validator may be restored from before the loss. Its signer never is.
@@ -121,6 +120,37 @@ impl AcceptedLoss {
 
     pub(crate) fn holds_in(&self, seat: &Seat) -> bool {
         self.handover == seat.handover_hash()
+    }
+
+    /// Whether a member or a backup may hold blocks that it has undone.
+    pub(crate) fn abandons_blocks(&self) -> bool {
+        !self.left_out.is_empty() || self.drop_id.is_some()
+    }
+}
+
+/// Asks a signer that did not answer the start (H12).
+pub(crate) struct LateRecall {
+    seat: Seat,
+    /// What the start went by.
+    assumed: Option<AcceptedLoss>,
+    /// How often it has failed to answer, while its own connection stayed up.
+    pub(crate) failures: u32,
+}
+
+impl LateRecall {
+    pub(crate) fn new(seat: Seat, assumed: Option<AcceptedLoss>) -> Self {
+        Self { seat, assumed, failures: 0 }
+    }
+
+    /// Whether the start was right, if that can be told. Call it whenever the signer has shown its mark.
+    pub(crate) fn confirms(&mut self, custody: &Custody) -> Option<bool> {
+        // It is of an earlier release, which does not know the question, and accepts no such loss.
+        if self.failures >= MOST_FAILURES {
+            return Some(true);
+        }
+        let recalled =
+            AcceptedLoss::recall(custody, &self.seat).inspect_err(|_| self.failures += 1);
+        recalled.ok().map(|it| it.is_none() || it == self.assumed)
     }
 }
 

@@ -26,6 +26,7 @@ mod hooks;
 mod incomplete;
 mod logging;
 mod loss;
+mod loss_inquiry;
 mod mailboxes;
 mod memory;
 mod metrics;

@@ -66,7 +66,7 @@ impl Node {
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
-        identity.take_up_loss(config, &store, &*archiving.objects, &custody)?;
+        let recall = identity.take_up_loss(config, &store, &*archiving.objects, &custody)?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
             archiving.recover(&identity, &opening)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
@@ -84,7 +84,8 @@ impl Node {
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
-        let signer = Signer::connect(custody, &seat, &mailboxes, &metrics)?;
+        let has_recalled = recall.is_none();
+        let signer = Signer::connect(custody, recall, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::at_start());
         let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
         let admission = AdmissionDriver::new(&memory, &clock, &queries, &mailboxes, &metrics);
@@ -118,7 +119,9 @@ impl Node {
         parts.update_roster()?;
 
         let mut group = ThreadGroup::new(parts.clone());
-        group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
+        group.spawn("core", move |parts| {
+            Core::new((machine, machines), parts, publisher, has_recalled).run()
+        })?;
         spawn_disk_threads(&mut group, votes, writer, cutter, keeper, config)?;
         spawn_workers(&mut group, parts.mailboxes.workers.count)?;
 

@@ -11,6 +11,7 @@ use tidewater_signer::{Link, Queue, Reply, Request, Status, Step};
 use tidewater_validator::{Contact, Input, Unsigned};
 
 use crate::NodeError;
+use crate::accepted_loss::LateRecall;
 use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::setup::{Custody, Seat};
@@ -38,6 +39,7 @@ pub(crate) struct Signer {
 impl Signer {
     pub(crate) fn connect(
         custody: Custody,
+        recall: Option<LateRecall>,
         seat: &Seat,
         mailboxes: &Arc<Mailboxes>,
         metrics: &Arc<Metrics>,
@@ -50,7 +52,25 @@ impl Signer {
             shown: None,
         }));
         let (known, core) = (standing.clone(), mailboxes.clone());
+        let (custody, recall) = (Arc::new(custody), Mutex::new(recall));
+        let for_recall = custody.clone();
         let observe = move |news: Result<&Status, &io::Error>| {
+            // H12: the core hears of no mark until it is known whether a loss was accepted.
+            let mut recall = recall.lock();
+            match (&mut *recall, news) {
+                (Some(late), Ok(_)) => match late.confirms(&for_recall) {
+                    Some(true) => *recall = None,
+                    Some(false) => {
+                        tracing::warn!(
+                            "the signer knows of an accepted loss that the start did not"
+                        );
+                        return core.tell_core(Input::Restartable);
+                    }
+                    None => return,
+                },
+                (Some(late), Err(_)) => late.failures = 0,
+                (None, _) => {}
+            }
             if let Some(contact) = known.lock().hear(news) {
                 core.tell_core(Input::Signer(contact.into()));
             }

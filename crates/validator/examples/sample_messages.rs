@@ -16,8 +16,8 @@ use tidewater_protocol::{
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 use tidewater_validator::{
     CatchUpMessage, ClockMessage, ClockReport, Description, HandoverMessage, HistoryMessage,
-    HistoryReply, HistoryRequest, Manifest, Message, ReadIndexMessage, ResultsMessage, SealMessage,
-    UplinkMessage,
+    HistoryReply, HistoryRequest, LossMessage, Manifest, Message, ReadIndexMessage, ResultsMessage,
+    SealMessage, UplinkMessage,
 };
 
 struct Story {
@@ -201,6 +201,8 @@ impl Story {
             Message::Clocks(ClockMessage::Answer(ClockReport { ledger: START, wall: START })),
             Message::Uplink(UplinkMessage::Probe(START_UPTIME)),
             Message::Uplink(UplinkMessage::Echo(START_UPTIME)),
+            Message::Loss(LossMessage::Question),
+            Message::Loss(LossMessage::Denial),
         ]
     }
 }

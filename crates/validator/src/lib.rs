@@ -57,7 +57,7 @@ pub use history::{
 pub use input::Input;
 pub use job::{Job, JobOutcome};
 pub use machine::{Config, Machine, Status};
-pub use message::Message;
+pub use message::{LossMessage, Message};
 pub use participation::Hindrance;
 pub use prefix::{CheckedPrefix, PrefixCheck};
 pub use read_index::ReadIndexMessage;

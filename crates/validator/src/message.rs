@@ -41,6 +41,17 @@ pub enum Message {
     Clocks(ClockMessage),
     /// About how full a link is.
     Uplink(UplinkMessage),
+    /// About accepted losses.
+    Loss(LossMessage),
+}
+
+/// What a validator asks that has started without its signer, and the answer (H12).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LossMessage {
+    /// Were members left out, or blocks dropped, in this epoch?
+    Question,
+    /// My signer has told me of neither. There is no other answer.
+    Denial,
 }
 
 impl Message {
@@ -58,6 +69,7 @@ impl Message {
             | Self::ReadIndex(_)
             | Self::Clocks(_)
             | Self::Uplink(_)
+            | Self::Loss(_)
             | Self::Results(_)
             | Self::Seal(_)
             | Self::History(_) => Lane::Control,
@@ -143,6 +155,8 @@ impl Message {
             Self::Clocks(ClockMessage::Answer(_)) => "clocks",
             Self::Uplink(UplinkMessage::Probe(_)) => "probe",
             Self::Uplink(UplinkMessage::Echo(_)) => "echo",
+            Self::Loss(LossMessage::Question) => "loss-question",
+            Self::Loss(LossMessage::Denial) => "loss-denial",
             Self::ReadIndex(ReadIndexMessage::Request(_)) => "read-index-request",
             Self::ReadIndex(ReadIndexMessage::Reply(..)) => "read-index",
             Self::Results(ResultsMessage::Shares(_)) => "result-shares",

@@ -7,7 +7,7 @@ use tidewater_links::Credit;
 use tidewater_protocol::{
     Epoch, Epochs, Lane, Transfer, TransferId, Uptime, ValidatorIndex, Verified,
 };
-use tidewater_validator::{ClientId, Input, Message};
+use tidewater_validator::{ClientId, Input, LossMessage, Message};
 
 use crate::queues::Turns;
 
@@ -61,8 +61,11 @@ impl Inbox {
             Arrival::Local(..) | Arrival::Answer(..) | Arrival::Speakers(_) => {
                 self.local.push_back(arrival)
             }
-            Arrival::Message { epoch, from, lane, .. } => {
-                self.speakers.insert(from, epoch);
+            Arrival::Message { epoch, from, lane, ref message, .. } => {
+                // Whoever asks that does not know whom it leaves out.
+                if !matches!(message, Message::Loss(LossMessage::Question)) {
+                    self.speakers.insert(from, epoch);
+                }
                 self.lanes[lane as usize].push(from, arrival);
             }
             Arrival::Transfers { .. } => self.transfers.push_back(arrival),

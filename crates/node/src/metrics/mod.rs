@@ -60,7 +60,7 @@ impl Traffic {
             Message::CatchUp(_) | Message::Uplink(_) => "catch-up",
             Message::Results(_) | Message::Seal(_) => "results",
             Message::History(_) => "history",
-            Message::Handover(_) => "handover",
+            Message::Handover(_) | Message::Loss(_) => "handover",
             Message::ReadIndex(_) => "read-index",
             Message::Clocks(_) => "clocks",
         };

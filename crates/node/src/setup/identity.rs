@@ -15,7 +15,7 @@ use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
 use super::{Custody, NodeConfig, ValidatorKeys};
 use crate::NodeError;
-use crate::accepted_loss::AcceptedLoss;
+use crate::accepted_loss::{AcceptedLoss, LateRecall};
 
 /// Genesis and this validator's keys, which last through every epoch.
 pub(crate) struct Identity {
@@ -69,34 +69,31 @@ impl Identity {
         Ok((Self { genesis, founders, keyring, loss }, opening))
     }
 
-    /// Recalls an accepted loss, if the data folder has been emptied or restored since.
+    /// Recalls an accepted loss, if the data folder has been emptied or restored since. If the signer
+    /// does not answer, it returns the way to ask it later.
     pub(crate) fn take_up_loss(
         &mut self,
         config: &NodeConfig,
         store: &Store,
         archive: &dyn Objects,
         custody: &Custody,
-    ) -> Result<(), NodeError> {
+    ) -> Result<Option<LateRecall>, NodeError> {
         let seat = self.seat_in(Epochs::assume(self.founders.clone(), store.handovers()));
         let is_rebuild = store.votes().is_ok_and(|it| it.is_empty());
-        let recalled = AcceptedLoss::recall(custody, &seat);
-        // From version 6, the others have begun a new epoch within seconds of a loss.
-        let may_have_forgotten =
-            recalled.is_err() && !seat.committee.configuration().knows_losses();
-        if (self.loss.is_none() && is_rebuild) || (seat.loss.is_none() && may_have_forgotten) {
-            self.loss =
-                AcceptedLoss::take_up(config, self, archive, is_rebuild)?.or(self.loss.take());
+        if self.loss.is_none() && is_rebuild {
+            self.loss = AcceptedLoss::take_up(config, self, archive)?;
         }
-        if let Ok(Some(loss)) = recalled
-            && self.loss.as_ref() != Some(&loss)
-        {
+        let Ok(recalled) = AcceptedLoss::recall(custody, &seat) else {
+            return Ok(Some(LateRecall::new(seat, self.loss.clone())));
+        };
+        if let Some(loss) = recalled.filter(|it| self.loss.as_ref() != Some(it)) {
             if loss.drop_id.is_some() && loss.holds_in(&seat) && !is_rebuild {
                 return Err(NodeError::HoldsDroppedBlocks);
             }
             loss.write(&config.data)?;
             self.loss = Some(loss);
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.

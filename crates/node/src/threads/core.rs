@@ -4,16 +4,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Block, Epoch, Lane, Now, Uptime, ValidatorIndex};
+use tidewater_protocol::{Block, Epoch, Lane, Now, Recipients, Uptime, ValidatorIndex};
 use tidewater_replica::Error;
 use tidewater_validator::{
-    Action, Carryover, Config, Contact, Event, Execution, Input, Machine, Restored, Validator,
-    Write,
+    Action, Carryover, Config, Contact, Event, Execution, Input, LossMessage, Machine, Message,
+    Restored, Validator, Write,
 };
 use tokio::sync::watch;
 
 use super::too_old::Mute;
 use super::{Stop, TooOld, peers};
+use crate::loss_inquiry::LossInquiry;
 use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
@@ -82,6 +83,9 @@ pub(crate) struct Core<'a> {
     progress: watch::Sender<Progress>,
     tracer: Tracer,
     listener: Listener,
+    /// Whether the signer has told of any loss that was accepted.
+    has_recalled: bool,
+    inquiry: Option<LossInquiry>,
     actions: Vec<Action>,
     published_at: Uptime,
     publish_at: Uptime,
@@ -98,6 +102,7 @@ impl<'a> Core<'a> {
         (machine, machines): (Box<dyn Machine>, Machines),
         parts: &'a Parts,
         progress: watch::Sender<Progress>,
+        has_recalled: bool,
     ) -> Self {
         let seat = parts.seat();
         Self {
@@ -105,6 +110,8 @@ impl<'a> Core<'a> {
             machines,
             tracer: Tracer::new(seat.me()),
             listener: Listener::new(),
+            has_recalled,
+            inquiry: LossInquiry::if_needed(&seat).filter(|_| !has_recalled),
             seat,
             parts,
             progress,
@@ -158,6 +165,9 @@ impl<'a> Core<'a> {
                 self.publish(now);
                 self.watch_clock();
             }
+            if self.inquiry.as_mut().is_some_and(|it| it.is_question_due(now)) {
+                self.send_of_loss(Recipients::All, LossMessage::Question);
+            }
         }
     }
 
@@ -194,6 +204,9 @@ impl<'a> Core<'a> {
             Arrival::Answer(epoch, ..) | Arrival::Message { epoch, .. }
                 if epoch != self.seat.committee.epoch() => {}
             Arrival::Message { from, .. } if self.seat.leaves_out(from) => {}
+            Arrival::Message { from, message: Message::Loss(it), .. } => self.on_loss(from, it),
+            Arrival::Message { .. } | Arrival::Answer(_, Input::Arriving { .. }, _)
+                if self.inquiry.is_some() => {}
             Arrival::Speakers(speakers) => {
                 let now = self.parts.clock.now().uptime;
                 for (peer, epoch) in speakers {
@@ -233,7 +246,38 @@ impl<'a> Core<'a> {
         {
             self.parts.links.pin(new.hash);
         }
+        self.has_recalled |= contact.mark().is_some();
         self.step(Input::Signer(contact), None);
+        if self.has_recalled {
+            self.end_inquiry();
+        }
+    }
+
+    /// H12.
+    fn on_loss(&mut self, peer: ValidatorIndex, message: LossMessage) {
+        let knows_of_none =
+            self.has_recalled && !self.seat.loss.as_ref().is_some_and(|it| it.abandons_blocks());
+        if message == LossMessage::Question && knows_of_none {
+            self.send_of_loss(Recipients::One(peer), LossMessage::Denial);
+        } else if message == LossMessage::Denial
+            && self.inquiry.as_mut().is_some_and(|it| it.on_denial(peer, &self.seat))
+        {
+            self.end_inquiry();
+        }
+    }
+
+    fn send_of_loss(&self, to: Recipients, message: LossMessage) {
+        peers::send(self.parts, &self.seat, &to, &Message::Loss(message));
+    }
+
+    /// To the machine, its links come up only now.
+    fn end_inquiry(&mut self) {
+        if self.inquiry.take().is_some() {
+            let connected = self.parts.links.statistics().filter(|(_, link)| link.is_connected());
+            for peer in Vec::from_iter(connected.map(|(peer, _)| peer)) {
+                self.step(Input::Connected(peer), None);
+            }
+        }
     }
 
     fn step(&mut self, input: Input, hold: Hold) {
@@ -254,6 +298,7 @@ impl<'a> Core<'a> {
     fn carry_out(&mut self, action: Action, hold: &Hold) {
         let (mailboxes, epoch) = (&self.parts.mailboxes, self.seat.committee.epoch());
         match action {
+            Action::Send { .. } if self.inquiry.is_some() => {}
             Action::Send { to, message } => peers::send(self.parts, &self.seat, &to, &message),
             Action::Run(job) => mailboxes.workers.push_job(job, epoch, hold),
             Action::Persist(record) => mailboxes.votes.push(record),

@@ -18,6 +18,7 @@ use tidewater_storage::Error::Forked;
 use tidewater_validator::{Action, CatchUpMessage, Input, Machine, Message, Status};
 
 use crate::harness::{Testnet, wait_until};
+use crate::signers::move_signer_out;
 
 const OTHERS: [usize; 3] = [1, 2, 3];
 
@@ -272,15 +273,61 @@ fn h11_a_member_that_is_restored_from_before_the_loss_still_leaves_the_other_out
 }
 
 #[test]
-fn h11_a_restored_member_that_starts_before_its_signer_goes_by_its_archive() {
+fn h11_a_restored_member_that_starts_before_its_signer_leaves_the_other_out() {
     restore_from_before_the_loss(false, true);
 }
 
 #[test]
 fn h11_a_restored_member_leaves_the_other_out_with_neither_its_signer_nor_its_archive() {
-    tidewater_testkit::expect_failure("rescue-3", "the abandoned blocks", || {
-        restore_from_before_the_loss(true, true);
+    restore_from_before_the_loss(true, true);
+}
+
+/// A process does the next start by itself.
+fn wait_for_restart(testnet: &mut Testnet, index: usize) {
+    let patience = async { tokio::time::sleep(Duration::from_secs(60)).await };
+    let ending = testnet.nodes[index].take().unwrap().run_until(patience);
+    assert!(matches!(ending, Err(NodeError::Restart)), "{ending:?}");
+}
+
+#[test]
+fn h12_without_a_loss_a_member_that_starts_before_its_signer_serves_its_clients() {
+    let mut testnet = of_version_5();
+    let start_signer = move_signer_out(&mut testnet, 3);
+    (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+    pay(&testnet, 3);
+    let _signer = start_signer();
+    testnet.start_the_rest();
+    wait_until("it has a turn", || testnet.ask_for_turn(3).0 == 200);
+    testnet.stop(0);
+    pay(&testnet, 3);
+}
+
+#[test]
+fn h12_a_backup_from_before_a_drop_shows_nothing_while_its_signer_is_away() {
+    let mut testnet = of_version_5();
+    testnet.start_the_rest();
+    lose_the_others_during_catch_up(&mut testnet, |it| matches!(it, Message::Ordering(Pong(_))));
+    let restore = back_up(testnet.configs[0].data.parent().unwrap());
+    for config in &testnet.configs {
+        accept_loss_and_drop_incomplete(config, testnet.genesis.hash(), &[], true).unwrap();
+    }
+    testnet.start_the_rest();
+    testnet.stop(0);
+    restore();
+    let start_signer = move_signer_out(&mut testnet, 0);
+    testnet.start(0, Hooks::default());
+    wait_until("they are linked", || {
+        testnet.metric(0, "tidewater_peer_up{peer=\"1\"}") == Some(1.0)
     });
+    std::thread::sleep(Duration::from_secs(3));
+    let metrics = testnet.admin(0, "/metrics").1;
+    let is_of_blocks = |it: &&str| it.contains("sent") && it.contains("\"ordering\"");
+    assert_eq!(metrics.lines().find(is_of_blocks), None, "it has shown its certificates");
+
+    let _signer = start_signer();
+    wait_for_restart(&mut testnet, 0);
+    let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
+    assert!(matches!(refusal, Some(NodeError::HoldsDroppedBlocks)));
 }
 
 #[test]
@@ -637,19 +684,15 @@ fn s11_a_backup_from_before_a_drop_is_refused_after_another_acceptance_too() {
 fn s11_a_folder_that_is_begun_after_a_drop_while_the_signer_is_away_starts_again() {
     let (mut testnet, _) = after_a_drop();
     testnet.wipe(0);
-    let address =
-        format!("127.0.0.1:{}", tidewater_testkit::claim_ports(1).unwrap().next().unwrap());
-    let folder = testnet.mark_path(0).parent().unwrap().to_owned();
-    testnet.configs[0].signer = Some(SignerConfig::Address(address.clone()));
+    let start_signer = move_signer_out(&mut testnet, 0);
     testnet.start(0, Hooks::default());
-    let _signer = tidewater_signer::Server::open(&folder, address.parse().unwrap()).unwrap();
+    let _signer = start_signer();
+    wait_for_restart(&mut testnet, 0);
     testnet.start_the_rest();
     // Only with its vote can the others pay now.
     testnet.stop(3);
     pay(&testnet, 0);
     testnet.stop(0);
     let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
-    tidewater_testkit::expect_failure("returns-3", "HoldsDroppedBlocks", || {
-        assert!(refusal.is_none(), "{refusal:?}");
-    });
+    assert!(refusal.is_none(), "{refusal:?}");
 }
