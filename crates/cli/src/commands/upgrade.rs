@@ -10,14 +10,13 @@ use serde_json::json;
 use tidewater_client::Client;
 use tidewater_node::{NodeConfig, Stopped, WaitingSigner};
 use tidewater_protocol::{
-    Digest, FIRST_LIVE_VERSION, Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready,
-    ReceiptError, TransferId, WalletKey,
+    FIRST_LIVE_VERSION, Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready, ReceiptError,
+    TransferId, WalletKey,
 };
 use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished, format_2};
 
 use super::signer::host_and_port;
 use super::terms;
-use super::verdict::Verdict;
 use crate::connection::Connection;
 use crate::output::{self, Ending, Output};
 
@@ -71,7 +70,9 @@ impl Upgrade {
             let call = || -> anyhow::Result<_> {
                 Ok(WaitingSigner::call(&config, self.signer.as_deref().context(WITHOUT_SIGNER)?)?)
             };
-            let signer = (!keys[0].has_signer()).then(call).transpose()?;
+            // An early build confirms no read, so its word cannot give a mark.
+            let is_early = conversion.epochs.newest().configuration().is_early();
+            let signer = (!keys[0].has_signer() && !is_early).then(call).transpose()?;
             let keys: Vec<_> = keys.iter().map(|keys| keys.declaring_key()).collect();
             crate::block_on(self.declare(&conversion, &keys, signer))?;
         }
@@ -126,50 +127,22 @@ impl Upgrade {
         };
         let key = keys.iter().find(named).context("the next committee does not name these keys")?;
         if let Some(signer) = signer.filter(|it| !it.has_mark()) {
-            self.begin_mark(&client, &governance, key, signer).await?;
+            begin_mark(&client, signer).await?;
         }
         let ready = Ready { subject: pending.hash, is_history_whole: is_whole };
-        if governance.declarations_due(key.id().into(), is_whole, NEWEST_VERSION).contains(&ready)
-            && let Some(verdict) = self.submit(&client, &governance, ready, key).await?
-            && verdict.ending() != Ending::Success
-        {
-            bail!("the declaration has failed:\n{}", verdict.text(&client.network().committee()));
+        if governance.declarations_due(key.id().into(), is_whole, NEWEST_VERSION).contains(&ready) {
+            self.submit(&client, &governance, ready, key).await?;
         }
         Ok(Ending::Success)
     }
 
-    /// A declaration for nothing is rejected. Its receipt proves that the former protocol went on after
-    /// the signer was called, so that these keys had not signed in the new one.
-    async fn begin_mark(
-        &self,
-        client: &Client,
-        governance: &Governance,
-        key: &WalletKey,
-        signer: WaitingSigner,
-    ) -> anyhow::Result<()> {
-        let nothing = Ready { subject: Digest(rand::random()), is_history_whole: false };
-        let verdict = self.submit(client, governance, nothing, key).await?;
-        let epochs = client.network().epochs();
-        let verdict = verdict.filter(|_| epochs.newest().configuration().is_former()).context(
-            "the network has handed over already, so this signer gets no mark. If these keys have \
-             had another signer, use that. Otherwise the validator votes once a quorum of the others runs",
-        )?;
-        ensure!(
-            verdict.ending() == Ending::Rejected,
-            "the old validators have given no receipt; run this again:\n{}",
-            verdict.text(epochs.newest())
-        );
-        Ok(signer.begin_mark(&epochs)?)
-    }
-
-    /// There is no verdict if the old validators hand over first.
     async fn submit(
         &self,
         client: &Client,
         governance: &Governance,
         ready: Ready,
         key: &WalletKey,
-    ) -> anyhow::Result<Option<Verdict>> {
+    ) -> anyhow::Result<()> {
         let lifetime = governance.configuration().parameters.max_deadline_ahead() / 2;
         let deadline = client.now().await + lifetime;
         let order = GovernanceEntry::Ready(ready).order(governance.network(), key.id(), deadline);
@@ -181,11 +154,27 @@ impl Upgrade {
                 let _ = client.refresh().await;
             }
         };
-        Ok(tokio::select! {
-            () = handover => None,
-            verdict = terms::submit(client, self.connection.genesis(), transfer) => Some(verdict),
-        })
+        let verdict = tokio::select! {
+            () = handover => return Ok(()),
+            verdict = terms::submit(client, self.connection.genesis(), transfer) => verdict,
+        };
+        if verdict.ending() != Ending::Success {
+            bail!("the declaration has failed:\n{}", verdict.text(&client.network().committee()));
+        }
+        Ok(())
     }
+}
+
+/// An honest validator tells its governance only once a quorum has confirmed that its epoch goes on (C9).
+/// So the new protocol had not begun when the signer was called.
+async fn begin_mark(client: &Client, signer: WaitingSigner) -> anyhow::Result<()> {
+    let (governance, epochs) = (client.governance().await?, client.network().epochs());
+    ensure!(
+        governance.configuration().is_former() && epochs.newest().configuration().is_former(),
+        "the network has handed over already, so this signer gets no mark. If these keys have had \
+         another signer, use that. Otherwise the validator votes once a quorum of the others runs"
+    );
+    Ok(signer.begin_mark(&epochs)?)
 }
 
 /// Reads a validator's settings. If its data is too old to upgrade, they may be too, and the data

@@ -345,7 +345,7 @@ fn another_validators_folder_is_refused_untouched() {
     assert!(!home(&folder, 0, "data/upgrade").exists());
 }
 
-/// What steps 1 and 3 of the upgrade do to a signer. The receipt that step 3 asks for takes the old
+/// What steps 1 and 3 of the upgrade do to a signer. The confirmation that step 3 asks for takes the old
 /// program, so `scripts/upgrade-check` tests that.
 pub fn mark_signer(folder: &Folder, member: usize) {
     let (settings, signer) =

@@ -99,7 +99,7 @@ impl ValidatorKeys {
 
     /// Makes a signer's folder with these voting keys, and with no mark.
     pub(super) fn entrust(all: &[Self], folder: &Path) -> Result<Keys, FileError> {
-        let mut keys = Self::for_signer(all).in_file(folder)?;
+        let keys = Self::for_signer(all).in_file(folder)?;
         keys.create(folder).in_file(folder).map(|()| keys)
     }
 

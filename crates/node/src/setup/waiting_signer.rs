@@ -59,7 +59,7 @@ impl WaitingSigner {
     }
 
     /// Has it note that its keys have signed nothing after the newest of `epochs`. That must be of a
-    /// former protocol, and must have executed a transfer that was made after [`Self::call`].
+    /// former protocol, and a quorum must have confirmed it after [`Self::call`] (C9).
     pub fn begin_mark(self, epochs: &Epochs) -> Result<(), NodeError> {
         assert!(epochs.newest().configuration().is_former(), "a signer may have signed in it");
         let entry = Entry {
