@@ -132,8 +132,18 @@ pub fn outcome(outcome: Outcome) -> String {
     }
 }
 
-/// Lines up rows of cells in columns.
+/// Somebody else's text, without anything that could move the cursor or hide other text.
+pub fn plain(text: &str) -> String {
+    let spell = |letter: char| match letter {
+        '\\' | '\'' | '"' => letter.to_string(),
+        _ => letter.escape_debug().to_string(),
+    };
+    text.chars().map(spell).collect()
+}
+
+/// Lines up rows of [plain] cells in columns.
 pub fn table<const COLUMNS: usize>(rows: &[[String; COLUMNS]]) -> String {
+    let rows = Vec::from_iter(rows.iter().map(|row| row.each_ref().map(|cell| plain(cell))));
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
     let widths: [usize; COLUMNS] = std::array::from_fn(width);
     let line = |row: &[String; COLUMNS]| {

@@ -101,7 +101,8 @@ impl Firm {
         output: Output,
         sign: impl FnOnce(Member, &ValidatorKeys) -> T,
     ) -> anyhow::Result<()> {
-        let port = self.peer_address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+        let parts = self.peer_address.rsplit_once(':').filter(|(host, _)| !host.contains('/'));
+        let port = parts.and_then(|(_, port)| port.parse().ok());
         let port = port.context("--peer-address must be a host and a port")?;
         let is_url = ["https://", "http://"].iter().any(|it| self.client_url.starts_with(it));
         ensure!(is_url, "--client-url must begin with https:// or http://");
@@ -238,7 +239,8 @@ fn summarise(genesis: &Genesis, output: Output) -> anyhow::Result<()> {
     let (validators, currencies) = (output::table(&rows), output::table(&currencies));
     let text = format!(
         "{validators}\n\n{currencies}\n\n{max_faulty} of the {size} validators may fail or lie.\n\
-         The genesis of {name} has the hash\n{hash}"
+         The genesis of {} has the hash\n{hash}",
+        output::plain(name)
     );
     let value = json!({
         "name": name,

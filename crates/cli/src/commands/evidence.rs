@@ -83,6 +83,7 @@ fn judge(proof: &validator::Evidence, epochs: &Epochs, output: Output) -> anyhow
     let culprit = proof.culprit();
     let name = &committee.configuration().validators[culprit.as_usize()].name;
     let value = json!({ "status": "proven", "epoch": epoch, "validator": culprit, "name": name, "message": deed });
+    let name = crate::output::plain(name);
     output
         .show(&value, format!("proven: validator {culprit} ({name}) {deed} in epoch {epoch}"))
         .map(|()| true)

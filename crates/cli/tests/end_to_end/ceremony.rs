@@ -160,3 +160,20 @@ fn a_check_shows_the_currencies_and_warns_if_no_fault_is_tolerated() {
         assert_eq!([assembled, checked].map(|it| it.errors.contains("f = 0")), [has_warning; 2]);
     }
 }
+
+#[test]
+fn no_entry_can_hide_a_row_from_the_other_founders() {
+    let folder = Folder::new();
+    prepare(&folder);
+    let join = |peers: &str| {
+        let names = "--network kelpline --name liar --region \u{202e}here --dir liar";
+        let url = "--client-url http://liar.invalid/\u{1b}[2K\u{9b}1A";
+        folder.run(&format!("genesis join {names} {url} --peer-address {peers}"))
+    };
+    assert_eq!(join("liar.invalid:7401").code, 0);
+    folder.run(&assemble("liar", &["north", "east", "south", "west", "liar"])).json(0);
+    let shown = folder.run("genesis check liar/genesis.json").output;
+    assert!(shown.contains("liar.invalid:7401"), "{shown}");
+    assert!(!shown.contains(['\u{1b}', '\u{9b}', '\u{202e}']), "{shown:?}");
+    join("https://liar.invalid:7401").assert_fails_with("a host and a port");
+}
