@@ -5,7 +5,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 ## Recovering and upgrading
 
 - A member that catches up from genesis, without joining, may stop as forked on a history like that of recovery-9.
-- A refilled member of version 1 converts to very long lists of checkpoints.
 
 ## Storage
 

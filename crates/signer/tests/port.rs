@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use tempfile::TempDir;
-use tidewater_ordering::{Entry, Mark, Ticket, Timeout};
+use tidewater_ordering::{Anchor, Entry, Mark, Pledge, Reach, Ticket, Timeout};
 use tidewater_protocol::{
     CertifiedHandover, CommitVote, Epoch, Height, LatestHeight, LinkKey, Rank, Round, Vote,
     WalletKey,
@@ -261,4 +261,30 @@ fn a_signer_that_has_not_been_told_its_network_erases_no_key() {
     signer.retire(OWN, OWN);
     signer.network = real;
     assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
+}
+
+#[test]
+fn s12_a_final_block_gets_a_commit_vote_only_between_an_accepted_loss_and_the_next_pledge() {
+    let signer = Signer::start();
+    let mark_after = |request| signer.ask(OWN, request).unwrap().into_mark().unwrap();
+    let signs = |epoch| {
+        let request = Request::SignFinal(Epoch(epoch), CommitVote(signer.network.committee.root()));
+        !signer.ask(OWN, request).unwrap().into_signatures().is_empty()
+    };
+    let enter = |round, pledge| {
+        let reach = Reach { round, certified: Rank::default() };
+        mark_after(Request::Enter(Entry { reach, pledge, ..Entry::default() }.into()));
+    };
+    let timeout = Some(Pledge::Timeout(Timeout { round: Round(1), highest: Rank::default() }));
+    enter(Round(1), timeout);
+    enter(Mark::ACCEPTED, None);
+    assert!(!signs(0), "its operator has not consented");
+
+    signer.server.give_up_marks().unwrap();
+    let loss = mark_after(Request::Status).loss.unwrap();
+    mark_after(Request::AcceptLoss(loss, Anchor::default()));
+    enter(Mark::ACCEPTED, None);
+    assert!(signs(0) && !signs(1));
+    enter(Round(1), timeout);
+    assert!(!signs(0));
 }
