@@ -134,11 +134,12 @@ pub fn outcome(outcome: Outcome) -> String {
 
 /// Somebody else's text, without anything that could move the cursor or hide other text.
 pub fn plain(text: &str) -> String {
-    let spell = |letter: char| match letter {
-        '\\' | '\'' | '"' => letter.to_string(),
-        _ => letter.escape_debug().to_string(),
+    const HARMLESS: [char; 3] = ['\\', '\'', '"'];
+    let spell = |piece: &str| {
+        let (rest, end) = piece.split_at(piece.trim_end_matches(HARMLESS).len());
+        format!("{}{end}", rest.escape_debug())
     };
-    text.chars().map(spell).collect()
+    text.split_inclusive(HARMLESS).map(spell).collect()
 }
 
 /// Lines up rows of [plain] cells in columns.
