@@ -2,10 +2,6 @@
 
 Tests from outside, and the authors of the fixes, left these. Each was seen once, or comes from reading. None has a script that repeats it.
 
-## Recovering and upgrading
-
-- A member that catches up from genesis, without joining, may stop as forked on a history like that of recovery-9.
-
 ## Storage
 
 - A read that hangs only in the scrub goes unreported until `scrub.max_age_s` has passed.

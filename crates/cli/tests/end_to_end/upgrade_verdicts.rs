@@ -33,6 +33,13 @@ fn switch_all(folder: &Folder) -> [Process; 4] {
     start_all(folder, 6800)
 }
 
+fn never_join(folder: &Folder, member: usize) {
+    let settings = format!("localnet/validator-{member}/node.toml");
+    let text = folder.read(&settings);
+    let lead = text.lines().find(|it| it.starts_with("join_lead_s")).unwrap();
+    folder.write(&settings, text.replace(lead, &format!("join_lead_s = {}", u32::MAX)));
+}
+
 fn overwrite(folder: &Path, prefix: &str) {
     let chosen = Vec::from_iter(files(folder).into_iter().filter(|it| it.0.starts_with(prefix)));
     assert!(!chosen.is_empty());
@@ -45,10 +52,7 @@ fn overwrite(folder: &Path, prefix: &str) {
 fn the_audit_of_a_member_that_missed_the_handover_reads_the_files_on_which_it_has_run() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
     // A join ends with a restart, and that would move the files which this test is about.
-    let settings = "localnet/validator-3/node.toml";
-    let text = folder.read(settings);
-    let lead = text.lines().find(|it| it.starts_with("join_lead_s")).unwrap();
-    folder.write(settings, text.replace(lead, &format!("join_lead_s = {}", u32::MAX)));
+    never_join(&folder, 3);
     let nodes = switch_all(&folder);
     let audit = |source: &str| folder.run(&format!("--json audit {source}"));
     let applied = |source: &str| audit(source).json(0)["applied"].as_u64().unwrap();
@@ -274,4 +278,24 @@ fn an_early_history_with_a_move_that_b1e7e849_has_upgraded_is_rebuilt_from_genes
     folder
         .run(&format!("--json send --from {ALICE} --to localnet/wallets/bob.key --amount 1"))
         .json(0);
+}
+
+#[test]
+fn a_wiped_member_that_executes_that_history_in_place_of_joining_is_not_called_forked() {
+    let (_turn, folder) = (take_turn(6840), unpack("b1e7e849-early-move"));
+    for name in ["data", "archive"] {
+        fs::remove_dir_all(home(&folder, 3, name)).unwrap();
+    }
+    never_join(&folder, 3);
+    let _others = [0, 1, 2].map(|member| start(&folder, member));
+    (0..3).for_each(|member| wait_for_at(6840, "whole", member));
+    let mut wiped = start(&folder, 3);
+    let has_seal = || {
+        let archives = fs::read_dir(home(&folder, 3, "archive")).into_iter().flatten().flatten();
+        archives.into_iter().any(|it| it.path().join("seals").exists())
+    };
+    eventually("it has compared its cuts", || wiped.0.try_wait().unwrap().is_some() || has_seal());
+    tidewater_testkit::expect_failure("mends-2", "it has stopped", || {
+        assert!(wiped.0.try_wait().unwrap().is_none(), "it has stopped");
+    });
 }
