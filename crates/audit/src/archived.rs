@@ -45,9 +45,10 @@ impl ArchivedHistory {
         Ok(history)
     }
 
-    /// Whether an ending has other cuts than the seal, as after `accept-loss`. No rebuild takes it either.
+    /// Whether an ending is emptied or has other cuts than the seal, as after `accept-loss`. No rebuild takes it either.
     fn is_undone(&self, ending: &str) -> bool {
-        let Some(Ok(Item::Cuts(cuts))) = self.archive.items(ending).next() else { return false };
+        let first = self.archive.items(ending).next();
+        let Some(Ok(Item::Cuts(cuts))) = &first else { return first.is_none() };
         cuts.iter().any(|cut| self.cuts.get(cut.number.0 as usize).is_some_and(|it| it != cut))
     }
 

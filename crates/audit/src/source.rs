@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidewater_history::Archive;
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, CertifiedHandover, CertifiedResults, CommitCertificate, Epoch,
-    Height, SealedCut,
+    Batch, BatchDigest, Block, CertifiedHandover, CertifiedResults, CommitCertificate, CutNumber,
+    Epoch, Height, SealedCut,
 };
 
 use crate::Kept;
@@ -47,6 +47,11 @@ pub trait Source {
 
     /// The archive that it reads, if any.
     fn archive(&self) -> Option<&Archive> {
+        None
+    }
+
+    /// The newest cut whose seal that archive should have.
+    fn sealed_cut(&self) -> Option<CutNumber> {
         None
     }
 

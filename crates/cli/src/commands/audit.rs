@@ -16,7 +16,7 @@ use tidewater_audit::{
     Stretch, Summary,
 };
 use tidewater_client::{BlockPage, ReadError, Validator};
-use tidewater_history::{Archive, Shelf, Table};
+use tidewater_history::{Archive, Lack, Shelf, Table};
 use tidewater_node::NodeConfig;
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, Epoch, Genesis, Height, NetworkId, OpeningBalances,
@@ -112,15 +112,29 @@ impl Audit {
             })
         });
         bar.finish_and_clear();
-        if let Some(archive) = source.archive().filter(|_| outcome.is_ok() && self.until.is_none())
-            && let Some(lack) = archive.first_lack().context(INCOMPLETE)?
-        {
-            anyhow::bail!(
-                "{INCOMPLETE}: the history is genuine up to block {last}, but the archive could not \
-                 rebuild its validator, because it lacks {lack}"
-            );
+        let is_complete = outcome.is_ok() && self.until.is_none();
+        let archived = is_complete.then(|| self.check_archive(&*source)).transpose();
+        let archived = archived.with_context(|| {
+            format!("{INCOMPLETE}: the history is genuine up to block {last}, but the archive could not \
+                 rebuild its validator")
+        })?;
+        report(outcome, after, archived.flatten(), output)
+    }
+
+    /// A6. Beside a data folder, it returns the last block that the archive alone leads to.
+    fn check_archive(&self, source: &dyn Source) -> anyhow::Result<Option<Height>> {
+        let Some(archive) = source.archive() else { return Ok(None) };
+        if let Some(lack) = archive.first_lack()? {
+            anyhow::bail!("it lacks {lack}");
         }
-        report(outcome, after, output)
+        let Some(path) = &self.config else { return Ok(None) };
+        // During an upgrade, the old files are the other copy.
+        if OldFolder::open(&NodeConfig::read(path)?.data)?.is_none() {
+            let newest = archive.seals()?.next().transpose()?.map(|(cut, _)| cut);
+            ensure!(newest >= source.sealed_cut(), "it lacks {}", Lack::Seal);
+        }
+        let height = ArchivedHistory::open(archive.reopened())?.height();
+        height.map(Some).map_err(anyhow::Error::from_boxed)
     }
 
     /// Genesis, where its opening balances are, and the history to check against them.
@@ -268,6 +282,7 @@ fn open_current(
 fn report(
     outcome: Result<Summary, AuditError>,
     after: Height,
+    archived: Option<Height>,
     output: Output,
 ) -> anyhow::Result<Ending> {
     let error = match outcome {
@@ -278,6 +293,14 @@ fn report(
                 text += &format!(
                     "\nOnly the blocks after {after} were replayed and counted. A quorum has sealed the state there."
                 );
+            }
+            if let Some(archived) = archived {
+                value["archived"] = json!(archived);
+                if archived < summary.height {
+                    text += &format!(
+                        "\nKeep this data folder: its archive ends at block {archived}, as it does without a clean stop."
+                    );
+                }
             }
             return output.show(&value, text).map(|()| Ending::Success);
         }

@@ -83,6 +83,11 @@ impl Archive {
         Self { objects, prefix, secret, doubts, prefetched, stored_count, neighbour, pool }
     }
 
+    /// Another handle on the same objects.
+    pub fn reopened(&self) -> Self {
+        self.on(self.objects.clone())
+    }
+
     fn on(&self, objects: Arc<dyn Objects>) -> Self {
         let neighbour = self.neighbour.clone();
         Self { neighbour, ..Self::under(objects, self.prefix.clone(), self.secret) }
