@@ -50,10 +50,11 @@ impl AcceptedLoss {
         })
     }
 
-    pub(crate) fn read(data: &Path) -> Result<Option<Self>, FileError> {
+    /// A damaged file counts as none, since the signer has a copy for as long as it matters.
+    pub(crate) fn read(data: &Path) -> Option<Self> {
         let path = data.join(FILE);
-        let parse = || parse_file(&path, |text| serde_json::from_str(text));
-        fs::exists(&path).in_file(&path)?.then(parse).transpose()
+        let read = path.exists().then(|| parse_file(&path, |text| serde_json::from_str(text)))?;
+        read.inspect_err(|error| tracing::warn!(%error, "going by the signer's copy")).ok()
     }
 
     /// The archive gets a copy, so that a wipe does not let in those who are left out.

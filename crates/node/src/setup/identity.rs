@@ -65,7 +65,7 @@ impl Identity {
         }
 
         let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
-        let loss = if has_run_before { AcceptedLoss::read(&config.data)? } else { None };
+        let loss = AcceptedLoss::read(&config.data);
         Ok((Self { genesis, founders, keyring, loss }, opening))
     }
 

@@ -232,6 +232,17 @@ fn h11_before_version_6_a_member_stays_left_out_through_wipes_and_gives_no_void_
     }
 }
 
+#[test]
+fn h11_a_member_whose_record_of_the_loss_is_damaged_starts_and_still_leaves_the_other_out() {
+    let (mut testnet, _) = after_a_loss(of_version_5(), 5);
+    go_on_without_member_0(&mut testnet);
+    testnet.stop(1);
+    fs::write(testnet.configs[1].data.join("accepted-loss"), "z").unwrap();
+    (0..2).for_each(|index| testnet.start(index, Hooks::default()));
+    pay(&testnet, 1);
+    wait_until("it is left out", || testnet.admin(0, "/ready").1.starts_with("left out"));
+}
+
 /// Returns what puts the folder back as it is now.
 fn back_up(folder: &Path) -> impl FnOnce() + use<> {
     let (folder, image) = (folder.to_owned(), folder.with_extension("image"));
