@@ -80,6 +80,13 @@ impl Chain {
         Trust { file: self.handovers.clone(), handover: self.trust_handover }
     }
 
+    /// Takes this file and this trusted handover, unless the user has named a file.
+    pub fn default_to(&mut self, file: PathBuf, handover: Option<Digest>) {
+        if self.handovers.is_none() {
+            (self.handovers, self.trust_handover) = (Some(file), self.trust_handover.or(handover));
+        }
+    }
+
     /// The hashes that the user has vouched for: the trusted one, and the last in a named file.
     pub fn named_hashes(&self, genesis: &Genesis) -> anyhow::Result<Vec<Digest>> {
         if let Some(path) = &self.handovers {

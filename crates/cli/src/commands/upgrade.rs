@@ -66,6 +66,9 @@ impl Upgrade {
         let declares = self.declare_ready && !conversion.has_handover();
         if declares {
             self.connection.chain.genesis.default_to(&config.genesis);
+            // The validator's user may have no home. Its data folder keeps the handovers.
+            let (scratch, newest) = (tempfile::tempdir()?, conversion.epochs.hashes().last());
+            self.connection.chain.default_to(scratch.path().join("handovers.json"), newest);
             let keys = Stopped::read(&config)?.keys();
             let call = || -> anyhow::Result<_> {
                 Ok(WaitingSigner::call(&config, self.signer.as_deref().context(WITHOUT_SIGNER)?)?)

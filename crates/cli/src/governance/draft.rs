@@ -198,11 +198,12 @@ impl ChangeKeys {
         match &self.new_keys {
             Some(path) if path.exists() => Ok(ValidatorKeys::read(path)?),
             Some(path) => {
+                let model = self.keys.as_ref().unwrap_or(path);
                 if let Some(old) = old.as_ref().filter(|_| !self.new_signer) {
                     let keys = Custody::successor(settings, network, old).context(
                         "the signer has made no new key; if it is gone for good, add --new-signer",
                     )?;
-                    return Ok(keys.write(path).map(|()| keys)?);
+                    return Ok(keys.write_like(path, model).map(|()| keys)?);
                 }
                 let keys = old.map_or_else(ValidatorKeys::generate, |old| old.successor());
                 let folder = match &settings.signer {
@@ -211,7 +212,7 @@ impl ChangeKeys {
                 };
                 let kept = keys.entrust_new(&folder)?;
                 tidewater_signer::name_network(&folder, &self.connection.chain.genesis.read()?)?;
-                kept.write(path)?;
+                kept.write_like(path, model)?;
                 output::note(format_args!("{}  {}\n", folder.display(), signer::ADVICE));
                 if settings.signer.is_none() {
                     output::note(format_args!("{}\n", signer::ADD_ADDRESS));

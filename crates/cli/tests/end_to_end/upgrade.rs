@@ -454,9 +454,11 @@ fn s9_no_member_declares_without_a_signer_and_none_gets_a_mark_after_the_handove
     prepare_signer(&settings, &folder.path("late"), ANY_PORT).unwrap();
     let server = Server::open(&folder.path("late"), ANY_PORT.parse().unwrap()).unwrap();
     let address = server.address().to_string();
+    let before = files(&folder.path("localnet"));
     folder.run(&format!("{declare} --signer {address}")).assert_fails_with("gets no mark");
     let late = WaitingSigner::call(&NodeConfig::read(&settings).unwrap(), &address);
     assert!(!late.unwrap().has_mark());
+    assert!(files(&folder.path("localnet")) == before, "it has written beside genesis");
 }
 
 #[test]

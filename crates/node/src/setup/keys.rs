@@ -90,6 +90,14 @@ impl ValidatorKeys {
         write_secret(path, self)
     }
 
+    /// The same, but root writes it for whoever may read the key file `old`.
+    pub fn write_like(&self, path: &Path, old: &Path) -> Result<(), FileError> {
+        self.write(path)?;
+        let is_root = rustix::process::geteuid().is_root();
+        let copy = || fs::metadata(old).and_then(|old| copy_access(&old, path)).in_file(path);
+        if is_root { copy() } else { Ok(()) }
+    }
+
     /// Makes a signer's folder for keys that have never signed, and returns what the validator keeps.
     pub fn entrust_new(&self, folder: &Path) -> Result<Self, FileError> {
         let signers = Self::entrust(std::slice::from_ref(self), folder)?;
@@ -141,12 +149,7 @@ impl ValidatorKeys {
         self.write(&new)?;
         let replace = || {
             let blank = File::options().write(true).open(path)?;
-            std::os::unix::fs::chown(
-                &new,
-                Some(old.uid()),
-                (old.mode() & 0o040 != 0).then_some(old.gid()),
-            )?;
-            fs::set_permissions(&new, old.permissions())?;
+            copy_access(&old, &new)?;
             fs::rename(&new, path)?;
             File::open(path.with_file_name("."))?.sync_all()?;
             blank.write_all_at(&vec![0; old.len() as usize], 0).and_then(|()| blank.sync_data())
@@ -198,4 +201,10 @@ impl ValidatorKeys {
         let (index, member) = members.find(|(_, it)| it.link_key == link_key)?;
         voting_key.is_none_or(|key| key == member.public_key).then_some(index)
     }
+}
+
+fn copy_access(from: &fs::Metadata, to: &Path) -> io::Result<()> {
+    let group = (from.mode() & 0o040 != 0).then_some(from.gid());
+    std::os::unix::fs::chown(to, Some(from.uid()), group)?;
+    fs::set_permissions(to, from.permissions())
 }
