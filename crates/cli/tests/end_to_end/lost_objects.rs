@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use crate::coded::Bank;
 use crate::handovers::amend;
+use crate::harness::{ALICE, BOB, Folder, eventually, signal};
+use crate::signers::wait_for;
 
 fn objects(bank: &Bank, name: &str, kind: &str) -> PathBuf {
     let inside = fs::read_dir(bank.path(name, "archive")).unwrap().map(|it| it.unwrap().path());
@@ -62,4 +64,37 @@ fn w19_members_without_any_checkpoint_replay_coded_history_from_their_pieces() {
     bank.start_the_rest();
     bank.pay(1);
     bank.assert_all_serve();
+}
+
+#[test]
+fn a6_an_audit_says_how_far_the_archive_alone_leads() {
+    let (folder, settings) = (Folder::new(), "localnet/validator-0/node.toml");
+    drop(folder.localnet(1));
+    let mut node = folder.node(settings);
+    wait_for(&folder, settings, "ready");
+    amend(&folder, "cut", "--set max_batch_lifetime_ms=40000", &["validator-0".into()]);
+    let find = |kind| {
+        let inside = fs::read_dir(folder.path("localnet/validator-0/archive")).unwrap().flatten();
+        inside.map(|it| it.path().join(kind)).find(|it| it.exists())
+    };
+    eventually("a seal is archived", || find("seals").is_some());
+    folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
+    signal("TERM", node.0.id().into());
+    eventually("it has stopped", || node.0.try_wait().unwrap().is_some());
+    assert!(node.0.wait().unwrap().success());
+
+    let audit = |options| folder.run(&format!("{options} audit --config {settings}"));
+    let sound = audit("--json").json(0);
+    let endings = find("endings").unwrap();
+    for ending in fs::read_dir(&endings).unwrap() {
+        fs::File::options().write(true).open(ending.unwrap().path()).unwrap().set_len(100).unwrap();
+    }
+    audit("").assert_fails_with("could not rebuild its validator");
+    assert_eq!(sound["archived"], sound["height"]);
+    fs::remove_dir_all(endings).unwrap();
+    assert!(audit("").output.contains("Keep this data folder"));
+    for kind in ["seals", "handovers"] {
+        fs::remove_dir_all(find(kind).unwrap()).unwrap();
+    }
+    audit("").assert_fails_with("it lacks its newest seal");
 }

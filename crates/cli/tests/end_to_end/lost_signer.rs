@@ -1,6 +1,7 @@
 //! A member whose signer is gone for good keeps its data folder and its archive.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use crate::harness::{ALICE, BOB, Folder};
 use crate::signers::wait_for;
@@ -30,4 +31,17 @@ fn new_keys_with_a_new_signer_open_the_same_data_folder_and_vote() {
     wait_for(&folder, &settings(3), "ready");
     nodes.remove(0);
     folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
+}
+
+#[test]
+fn a_new_key_file_belongs_to_the_owner_of_the_old() {
+    const NOBODY: u32 = 65_534;
+    let (folder, old) = (Folder::new(), "localnet/validator-0/validator.key");
+    let _network = folder.localnet(1);
+    // Only root can give a file away.
+    _ = std::os::unix::fs::chown(folder.path(old), Some(NOBODY), None);
+    let options = format!("--member validator-0 --keys {old} --new-keys {old}.2 --out keys.json");
+    folder.run(&format!("--json governance change-keys {options}")).json(0);
+    let owner = |name: &str| folder.path(name).metadata().unwrap().uid();
+    assert_eq!(owner(&format!("{old}.2")), owner(old));
 }
