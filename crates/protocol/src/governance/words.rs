@@ -114,12 +114,44 @@ fn describe_parameters(new: &Parameters, old: Option<&Parameters>) -> Vec<String
          This cannot be undone: see docs/coding.md."
             .into()
     });
+    let is_reset = |it: &AddedParameter| {
+        !new.added.contains_key(it) && old.is_none_or(|old| old.added.contains_key(it))
+    };
+    let reset = |it: AddedParameter| {
+        let value = match it {
+            AddedParameter::CodeAfterMs => "never".into(),
+            AddedParameter::MaxSettings => "no limit before protocol version 6".into(),
+            _ => it.default_value().to_string(),
+        };
+        format!("Leave {} out, so that it has its default: {value}.", it.name())
+    };
+    let resets = Vec::from_iter(AddedParameter::ALL.into_iter().filter(is_reset).map(reset));
     let (new, old) = (serde_json::json!(new), serde_json::json!(old));
     let line = |(name, value): (&String, _)| match old.get(name) {
         Some(old) => (old != value).then(|| format!("Change {name} from {old} to {value}.")),
         None => Some(format!("Set {name} to {value}.")),
     };
-    let lines: Vec<_> =
-        new.as_object().into_iter().flatten().filter_map(line).chain(warning).collect();
+    let lines: Vec<_> = new
+        .as_object()
+        .into_iter()
+        .flatten()
+        .filter_map(line)
+        .chain(resets)
+        .chain(warning)
+        .collect();
     if lines.is_empty() { vec!["Keep the parameters as they are.".into()] } else { lines }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_parameter_that_is_left_out_has_its_line() {
+        let new = Parameters::for_committee_of(4);
+        let old = new.clone().with(AddedParameter::CutIntervalMs, 60_000);
+        let line = "Leave cut_interval_ms out, so that it has its default: 480000.".to_owned();
+        assert!(describe_parameters(&new, None).contains(&line));
+        assert_eq!(describe_parameters(&new, Some(&old)), [line]);
+    }
 }
