@@ -84,7 +84,6 @@ impl Node {
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
-        let has_recalled = recall.is_none();
         let signer = Signer::connect(custody, recall, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::at_start());
         let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
@@ -119,9 +118,7 @@ impl Node {
         parts.update_roster()?;
 
         let mut group = ThreadGroup::new(parts.clone());
-        group.spawn("core", move |parts| {
-            Core::new((machine, machines), parts, publisher, has_recalled).run()
-        })?;
+        group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
         spawn_disk_threads(&mut group, votes, writer, cutter, keeper, config)?;
         spawn_workers(&mut group, parts.mailboxes.workers.count)?;
 

@@ -30,6 +30,7 @@ pub(crate) struct Standing {
 }
 
 pub(crate) struct Signer {
+    pub(crate) has_answered_the_start: bool,
     link: Link,
     standing: Arc<Mutex<Standing>>,
     mailboxes: Arc<Mailboxes>,
@@ -52,6 +53,7 @@ impl Signer {
             shown: None,
         }));
         let (known, core) = (standing.clone(), mailboxes.clone());
+        let has_answered_the_start = recall.is_none();
         let (custody, recall) = (Arc::new(custody), Mutex::new(recall));
         let for_recall = custody.clone();
         let observe = move |news: Result<&Status, &io::Error>| {
@@ -77,7 +79,8 @@ impl Signer {
         };
         let link = Link::start(seat.caller.clone(), move || custody.locate(), observe);
         let (mailboxes, metrics) = (mailboxes.clone(), metrics.clone());
-        Ok(Self { link: link.map_err(NodeError::System)?, standing, mailboxes, metrics })
+        let link = link.map_err(NodeError::System)?;
+        Ok(Self { has_answered_the_start, link, standing, mailboxes, metrics })
     }
 
     pub(crate) fn standing(&self) -> Standing {

@@ -102,9 +102,8 @@ impl<'a> Core<'a> {
         (machine, machines): (Box<dyn Machine>, Machines),
         parts: &'a Parts,
         progress: watch::Sender<Progress>,
-        has_recalled: bool,
     ) -> Self {
-        let seat = parts.seat();
+        let (seat, has_recalled) = (parts.seat(), parts.signer.has_answered_the_start);
         Self {
             machine,
             machines,
