@@ -249,7 +249,7 @@ fn is_in_place(Proposal { block, sync_info, .. }: &Proposal, view: &View) -> boo
         && block.header().successor.is_none()
         && block.header().draw == parent.draw_in(view.round)
         && block.timestamp() > parent.timestamp
-        && view.dating(&parent).accepts(block.timestamp(), block.header().date)
+        && view.accepts_times_of(block, &parent)
         && (view.earliest_vote_for(block) <= view.now
             || block.timestamp() == earliest_child_of(&parent))
         && !view.suspects.banned().contains(block.header().proposer)

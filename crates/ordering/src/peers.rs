@@ -94,6 +94,8 @@ pub(crate) struct Peers {
     own_delay: Option<Duration>,
     /// By how much that was over twice the delay of f+1 peers.
     excess_delay: Duration,
+    /// At most how far any live peer's clock is behind ours, as of the last ping.
+    slowest_clock_lag: Option<Duration>,
     /// Members of version 3 may not know the message.
     tells_delay: bool,
     quorum: usize,
@@ -122,6 +124,7 @@ impl Peers {
             delays: Delays::default(),
             own_delay: None,
             excess_delay: Duration::ZERO,
+            slowest_clock_lag: None,
             tells_delay: committee.configuration().version >= 4,
             one_honest: committee.one_honest(),
             quorum: committee.quorum(),
@@ -159,6 +162,9 @@ impl Peers {
             if let Some(delay_us) = self.own_delay.and_then(|it| it.as_micros().try_into().ok()) {
                 out.send(Recipients::All, Message::Delay(delay_us));
             }
+            let everyone = (0..).map(ValidatorIndex).take(self.peers.len());
+            let live = everyone.filter(|&it| self.live(it, now.uptime).is_some());
+            self.slowest_clock_lag = live.map(|it| self.clock_lag(it)).max();
             self.ping_at = out.wake_after(interval);
         }
         is_due
@@ -225,10 +231,23 @@ impl Peers {
         )
     }
 
+    /// How old the last three pings of f+1 live peers have looked. Liars alone cannot raise that.
+    pub fn honest_clock_lag(&self, now: Uptime) -> Duration {
+        let lags = (0..).map(ValidatorIndex).zip(&self.heard).filter_map(|(peer, heard)| {
+            let age_us = self.live(peer, now).and(heard.ages_us)?.into_iter().min()?;
+            age_us.try_into().ok().map(Duration::from_micros)
+        });
+        reached_by(self.one_honest, lags).unwrap_or_default()
+    }
+
     /// At most how far a peer's clock is behind ours, by its own word.
     pub fn clock_lag(&self, peer: ValidatorIndex) -> Duration {
         let [age_us, ..] = self.heard[peer.as_usize()].ages_us.unwrap_or_default();
         Duration::from_micros(age_us.try_into().unwrap_or(0))
+    }
+
+    pub fn slowest_clock_lag(&self) -> Duration {
+        self.slowest_clock_lag.unwrap_or(Duration::MAX)
     }
 
     /// When a ping would have come that the peer sent at `sent_at`, by its own word.

@@ -103,15 +103,30 @@ impl View {
         }
     }
 
-    /// The latest timestamp that this validator would give a block now.
+    /// The latest timestamp that this validator would give a block now (L2). Even the slowest clock accepts it at
+    /// once (V2). Liars that feign slow clocks leave it half the skew.
     pub fn horizon(&self) -> Timestamp {
-        self.clocks.ledger + self.committee.parameters().max_clock_skew() / 2
+        let skew = self.committee.parameters().max_clock_skew();
+        self.clocks.ledger + skew - self.peers.slowest_clock_lag().min(skew / 2)
     }
 
     /// T2, for a child of `parent`.
     pub fn dating(&self, parent: &Vote) -> Dating {
         let tolerance = self.committee.parameters().clock_tolerance();
         Dating { now: self.clocks, parent_date: parent.date(), tolerance }
+    }
+
+    /// V2, T2: whether a child of `parent` is new enough, and has a date that may be true.
+    ///
+    /// After an outage the parent's timestamp is no bound, so one slow clock could date payments back.
+    /// Our own clock may be the wrong one, though, and a slow network must still get its votes.
+    pub fn accepts_times_of(&self, block: &Block, parent: &Vote) -> bool {
+        let parameters = self.committee.parameters();
+        let way = self.timing.election_window() + self.timing.leader_timeout();
+        let allowed = (2 * parameters.clock_tolerance()).max(parameters.max_clock_skew() + way);
+        let age = self.clocks.ledger.since(block.timestamp());
+        (age <= allowed || age <= allowed + self.peers.honest_clock_lag(self.now))
+            && self.dating(parent).accepts(block.timestamp(), block.header().date)
     }
 
     /// V2: nobody votes for a block that is dated too far ahead of its own clock.

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tidewater_scenario::{FaultKind, FaultPlan};
 use tidewater_simulator::{Run, Scenario, run_seeds, simulate};
-use tidewater_testkit::expect_failure;
 
 const RECOVERY: Duration = Duration::from_secs(10);
 const MOST_ERROR: Duration = Duration::from_secs(5);
@@ -89,6 +88,35 @@ fn t2_liars_move_neither_the_date_nor_the_ledgers_time() {
     assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
 }
 
+/// Validator 3 has the best lot of the first election in some of these seeds.
+#[test]
+fn t2_one_slow_clock_dates_no_block_back_into_an_outage() {
+    let faults = fault("power-loss", "all", 3, "for_s = 26")
+        + "[[fault]]\nkind = 'clock-skew'\nwho = [3]\nat_s = 28\nfor_s = 8\namount = -20000";
+    let check = |seed| {
+        let scenario =
+            Scenario::calm(4, seed).with_faults(FaultPlan::parse_for(&faults, 4).unwrap());
+        let run = simulate(&scenario, None);
+        let mut dates_s = run.chain.iter().map(|it| it.date().since(run.origin).as_secs());
+        assert_eq!(dates_s.find(|it| (4..25).contains(it)), None, "a block is dated back");
+        run
+    };
+    let summary = run_seeds(0..24, check, |_| {});
+    assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+}
+
+/// The three that run are just a quorum, and the fast clock is believed at the start (T3).
+#[test]
+fn t2_a_validator_with_a_fast_clock_still_votes() {
+    let faults = "[[fault]]\nkind = 'crash'\nwho = [0]\nat_s = 1
+        [[fault]]\nkind = 'power-loss'\nwho = [3]\nat_s = 2\nfor_s = 2
+        [[fault]]\nkind = 'clock-skew'\nwho = [3]\nat_s = 3\nfor_s = 25\namount = 10000";
+    let scenario = Scenario::calm(4, 0).with_faults(FaultPlan::parse_for(faults, 4).unwrap());
+    let run = simulate(&scenario, None);
+    assert_eq!(run.violations, []);
+    assert!(run.latencies(12.0..18.0).max().unwrap() < MOST_ERROR);
+}
+
 #[test]
 fn a_clock_that_is_ahead_within_the_skew_delays_no_transfer() {
     let longest_wait = |offset_ms: i32| {
@@ -105,8 +133,5 @@ fn a_clock_that_is_ahead_within_the_skew_delays_no_transfer() {
         run.latencies(0.0..10.0).max().unwrap().as_millis()
     };
     let [usual_ms, delayed_ms] = [5, 2_495].map(longest_wait);
-    assert!(usual_ms < 2_000 && delayed_ms < 5_000, "{usual_ms} and {delayed_ms} ms");
-    expect_failure("ordering-27", "its batches wait", || {
-        assert!(delayed_ms < 2_000, "its batches wait");
-    });
+    assert!(usual_ms < 2_000 && delayed_ms < 2_000, "{usual_ms} and {delayed_ms} ms");
 }

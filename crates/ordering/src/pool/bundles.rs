@@ -148,7 +148,7 @@ impl Bundles {
     /// Sends the next proposer what it owes and has not been given yet, and starts its time for that.
     pub fn pass(&mut self, chain: &Chain, view: &View, out: &mut Outbox) {
         let Some(proposer) = view.next_proposer().filter(|&it| it != view.me) else { return };
-        // A leader dates its blocks ahead by half the skew at most, and must wait out the rest.
+        // A leader need not date its blocks ahead by more than half the skew, and may wait out the rest.
         let skew = view.committee.parameters().max_clock_skew();
         let clock_lag = view.peers.clock_lag(proposer).min(skew).saturating_sub(skew / 2);
         let mut unpassed = Vec::new();

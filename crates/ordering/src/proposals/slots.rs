@@ -183,8 +183,8 @@ impl Slots {
         }
         let may_close = block.header().successor.is_none() || out.is_due(view.may_close_from());
         // A date that we refuse proves no lie: it may be our clock that is wrong.
-        let is_timely = out.is_due(view.earliest_vote_for(&block))
-            && view.dating(&tip).accepts(block.timestamp(), block.header().date);
+        let is_timely =
+            out.is_due(view.earliest_vote_for(&block)) && view.accepts_times_of(&block, &tip);
         Ok((may_close && is_timely).then_some(block))
     }
 }
