@@ -9,6 +9,8 @@ mod helping;
 mod own_batches;
 mod sealing;
 
+use std::collections::BTreeMap;
+
 use hashbrown::HashSet;
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, CAP_BYTES_PER_TRANSFER, Now, Timestamp, Transfer, TransferId,
@@ -54,6 +56,8 @@ pub(crate) struct Author {
     /// The same because our batches queue, but only to members that catch up (D16).
     pub congested_until: Uptime,
     queue: FairQueue<Source, Pending>,
+    /// What was accepted before our time was set back, by when a batch may hold its deadline again.
+    postponed: BTreeMap<(Timestamp, TransferId), Pending>,
     helping: Helping,
     /// What is in the queue or in an unexecuted batch of ours. Never iterated.
     in_flight: HashSet<TransferId>,
@@ -79,6 +83,7 @@ impl Author {
             slow_until: Uptime(0),
             congested_until: Uptime(0),
             queue: FairQueue::new(limits.config.queue_bytes),
+            postponed: BTreeMap::new(),
             helping: Helping::new(limits),
             in_flight: HashSet::new(),
             for_peers: HashSet::new(),
@@ -109,7 +114,7 @@ impl Author {
     /// Parcels are left to their senders, which keep them until they are executed.
     pub fn unfinished(&self) -> Vec<Verified<Transfer>> {
         let clients = self.queue.iter().filter(|it| it.0 != Source::Peers).map(|it| it.1);
-        let queued = self.hand_off.iter().chain(clients);
+        let queued = self.hand_off.iter().chain(clients).chain(self.postponed.values());
         let own = self.batches.iter().filter(|it| !self.for_peers.contains(&it.digest()));
         let batched = own.flat_map(Batch::transfers).map(Verified::assume);
         let mut all: Vec<_> = batched.chain(queued.map(|it| it.transfer.clone())).collect();

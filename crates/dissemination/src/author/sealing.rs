@@ -16,7 +16,9 @@ const PARCELS_PER_BATCH: u64 = 16;
 
 impl Author {
     pub fn next_wake(&self, now: Now, limits: &Limits) -> Uptime {
-        now.uptime_at(self.seal_at(limits)).min(self.hand_off.next_wake(limits))
+        let postponed_until = self.postponed.keys().next().map_or(Timestamp::NEVER, |it| it.0);
+        now.uptime_at(self.seal_at(limits).min(postponed_until))
+            .min(self.hand_off.next_wake(limits))
     }
 
     /// When the next batch is due.
@@ -62,6 +64,12 @@ impl Author {
         let limits = step.limits;
         let overdue = self.hand_off.take_overdue(step);
         self.take_back(step.clocks, overdue);
+        while let Some(first) = self.postponed.first_entry()
+            && first.key().0 <= step.clocks.ledger
+        {
+            let pending = first.remove();
+            self.retry(step.clocks, [pending]);
+        }
         self.allowance.pass_time(step.now, &limits);
         let is_due = self.seal_at(&limits) <= step.clocks.ledger;
         self.hand_off_excess(step, presence, is_due);
@@ -103,6 +111,15 @@ impl Author {
         }
         for late in taken.extract_if(.., |pending| pending.id.deadline() < step.clocks.ledger) {
             self.in_flight.remove(&late.id);
+        }
+        // Our time has been set back since these were accepted, and peers would ban us for them (D5).
+        let latest = committee.latest_deadline(step.clocks.ledger);
+        for early in taken.extract_if(.., |pending| pending.id.deadline() > latest) {
+            self.in_flight.remove(&early.id);
+            let due_at = early.id.deadline() - committee.parameters().max_deadline_ahead();
+            if due_at <= step.clocks.ledger + limits.batch_lifetime {
+                self.postponed.insert((due_at, early.id), Pending { accepted: None, ..early });
+            }
         }
         if taken.is_empty() {
             return None;

@@ -263,6 +263,23 @@ fn d6_a_restarted_author_keeps_to_what_its_last_batch_owes_even_if_its_clock_wen
 }
 
 #[test]
+fn d5_an_author_whose_clock_is_set_back_seals_no_deadline_that_is_too_far_ahead() {
+    for (back_ms, is_kept) in [(1, true), (5_000, true), (100_000, false)] {
+        let mut cluster = Cluster::new(4);
+        let limit = cluster.network.committee.parameters().max_deadline_ahead();
+        // Admission has judged it by the clock as it was.
+        let accepted = cluster.transfers_due_in(limit + ms(back_ms), 1, 500);
+        cluster.submit(1, 0, &accepted);
+        let mut expected = vec![cluster.submit_one(1)];
+        cluster.run(ms(200));
+        assert!(cluster.nodes.iter().all(|node| node.log.contains(&expected[0])), "{back_ms}");
+        cluster.run(ms(back_ms));
+        expected.extend(is_kept.then(|| accepted[0].id()));
+        assert!(cluster.nodes.iter().all(|node| node.log == expected), "{back_ms}");
+    }
+}
+
+#[test]
 fn d6_an_author_whose_clock_was_far_ahead_seals_again_once_it_is_mended() {
     let mut cluster = Cluster::new(4);
     let right_time = cluster.now;
