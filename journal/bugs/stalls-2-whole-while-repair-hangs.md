@@ -8,6 +8,6 @@
 
 **Test.** `w15_history_is_not_whole_while_repair_hangs`. It calls the new watch, so it could not be run before the fix.
 
-**Cost.** None. A read that hangs only in the scrub still goes unreported until `scrub.max_age_s` has passed.
+**Cost.** None. The scrub was [left unwatched](seeds-1-whole-while-the-scrub-hangs.md).
 
 **Waits that have an end or a report already.** Requests to the archive and to the signer time out. A voting log that hangs is a hindrance. An executor or a worker that hangs makes the validator `behind`, and a core `stuck`. We wrongly thought so of [the cutter](starts-2-a-hung-cutter-counts-in-a-turn.md) too.

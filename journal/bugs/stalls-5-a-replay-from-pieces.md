@@ -1,10 +1,21 @@
-# stalls-5: payments wait for a replay from pieces (open)
+# stalls-5: payments wait for a replay (a part is open)
 
-**Found** by the simulator's campaign: coded seed 22001388 of four had no receipt for 10.6 s. It used to be excused as coding-1.
+**Found** by the simulator's campaign: coded seed 22001388 of four had no receipt for 10.6 s at 922273b3.
 
 **Cause.** One member was down. The other three had the same file of state damaged, and then lost power. So all began at genesis, and had to gather their chunks from pieces and replay them.
-That is far more than f faults, and the wait grows with history.
 
-**What failed.** Splitting requests for state after 2 s in place of 4 s gave 10.8 s. Nobody has that page.
+| seconds | went to |
+|--:|---|
+| 5.7 | an outage of the archives, which held all pieces |
+| 2.0 | asking peers for copies. A ledger at genesis does not know that they are coded, and sought pieces only after a stall |
+| 2 to 3 | gathering pieces, with one member dead |
 
-**Test.** The campaign's `coded-4` is marked. Any change of the protocol alters the seed's course, so no test pins it.
+**Mended.** A validator that has yet to replay seeks pieces and copies at once. With that alone on 922273b3, the seed takes the same course until the archives return, and its gap is 6.2 s.
+Splitting requests for state after 2 s in place of 4 s had given 10.8 s, since nobody has that page.
+
+**No fix exists for the rest.** A receipt needs the state. If no copy of it is left, it follows only from all blocks since the last sound checkpoint. Those may be any number, so no limit in seconds can hold.
+
+**Tests.** `w19_a_member_that_is_back_at_genesis_asks_for_pieces_at_once` failed before. `p6_a_start_without_any_state_reads_no_more_of_a_longer_history` is expected to fail.
+The campaign's mark has gone, since it excused any gap of 10 to 15 s.
+
+**Cost.** Before such a replay, a chunk that has both copies and pieces may come twice.

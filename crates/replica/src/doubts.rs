@@ -125,9 +125,10 @@ impl Doubts {
         self.0.lock().raise(history, id, cause);
     }
 
-    /// Takes in the reads that have failed.
+    /// Takes in the reads that have failed, and what the archive has been found to lack.
     pub fn collect(&self, history: &History) {
         let mut state = self.0.lock();
+        state.demanded.urgent += u64::from(history.standing().take_new_damage());
         for (id, _) in history.take_failures() {
             state.raise(history, id, Cause::FailedRead);
         }

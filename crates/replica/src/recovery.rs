@@ -262,7 +262,7 @@ fn share(
         has_passed_over_archive: Default::default(),
         is_needed_for_quorum: Default::default(),
         is_join_outpaced: Default::default(),
-        repair_steps: Default::default(),
+        pulses: Default::default(),
         has_missed_archive: Default::default(),
         restart_below: Default::default(),
         trouble: Default::default(),

@@ -16,6 +16,7 @@ use crate::coding::Coding;
 use crate::doubts::Doubts;
 use crate::fresh::FreshBlocks;
 use crate::opening::OpeningCheck;
+use crate::pulses::Pulses;
 use crate::uncut::Uncut;
 use crate::upcoming::Upcoming;
 
@@ -70,8 +71,8 @@ pub(crate) struct Shared {
     pub is_needed_for_quorum: AtomicBool,
     /// A join has long come no closer to its end.
     pub is_join_outpaced: AtomicBool,
-    /// How many steps repair has begun.
-    pub repair_steps: AtomicU64,
+    /// Those of repair and the scrub.
+    pub pulses: Pulses,
     /// Another start would get up to this height.
     pub restart_below: Mutex<Height>,
     /// Any worker adds to it.

@@ -14,9 +14,6 @@ use tidewater_validator::{Input, Missing};
 use crate::repair::is_overdue;
 use crate::shared::Shared;
 
-/// A step of repair that takes longer waits for something that hangs. The archive's timeouts are far shorter.
-const LONGEST_REPAIR_STEP: Duration = Duration::from_secs(300);
-
 /// A cutter that is later may hang, and execution would then soon stop.
 const LONGEST_CUT: Duration = Duration::from_secs(10);
 
@@ -28,31 +25,22 @@ pub struct Tally {
     told_turn: u64,
     /// The block up to which the start had to replay chunks, if it could not.
     unreplayed: Option<Height>,
-    /// The step that repair is in, and since when.
-    repair_step: (u64, Duration),
+    /// Whether repair or the scrub hangs.
+    is_hung: bool,
 }
 
 impl Tally {
     pub(crate) fn new(shared: Arc<Shared>, unreplayed: Option<Height>) -> Self {
-        Self {
-            shared,
-            told_blocks: None,
-            told_turn: 0,
-            unreplayed,
-            repair_step: Default::default(),
-        }
+        Self { shared, told_blocks: None, told_turn: 0, unreplayed, is_hung: false }
     }
 
-    /// History is not whole while repair hangs, as on a read that never ends. Call it every few seconds.
+    /// History is not whole while repair or the scrub hangs, as on a read that never ends. Call it every few seconds.
     /// `now` is by any clock that never goes back.
     pub fn watch_repair(&mut self, now: Duration) {
-        let step = self.shared.repair_steps.load(Relaxed);
-        if step != self.repair_step.0 {
-            self.repair_step = (step, now);
-        } else if self.repair_step.1 + LONGEST_REPAIR_STEP <= now {
+        let was_hung = std::mem::replace(&mut self.is_hung, self.shared.pulses.is_any_hung(now));
+        if self.is_hung && !was_hung {
             tracing::error!("the check of history hangs, so it is not whole");
             self.shared.doubts.on_stuck();
-            self.repair_step.1 = now;
         }
     }
 
@@ -99,6 +87,7 @@ impl Tally {
         let is_unsure = self.is_log_lacking()
             || is_archive_lacking
             || is_cut_overdue
+            || self.is_hung
             || own_past.lock().is_some()
             || is_overdue(&self.shared);
         doubts.collect(history);

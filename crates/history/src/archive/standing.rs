@@ -24,7 +24,9 @@ struct State {
     /// How far the last inventory reached that the archiver has found complete.
     reached: Epoch,
     lacks: BTreeSet<Lack>,
-    /// Whether the archiver has failed to store anything since the first of those was noted.
+    /// Whether the first of those has been noted since anybody asked.
+    has_new_damage: bool,
+    /// Whether the archiver has failed to store anything since the first lack was noted.
     is_refused: bool,
     /// The local chunks that the archive took at the last try, and did not give back.
     unreadable: BTreeSet<Lack>,
@@ -42,9 +44,16 @@ impl Standing {
         for lack in lacks.into_iter().take(MAX_DOUBTS - state.lacks.len()) {
             if state.lacks.is_empty() {
                 tracing::warn!(%lack, "the archive lacks something that it should hold");
+                state.has_new_damage = true;
             }
             state.lacks.insert(lack);
         }
+    }
+
+    /// Whether a sound archive has been found lacking since the last call. Damage seldom comes alone, and
+    /// the archiver reads only what is noted, so a review must follow.
+    pub fn take_new_damage(&self) -> bool {
+        std::mem::take(&mut self.0.lock().has_new_damage)
     }
 
     /// The newest epoch that a rebuild is known to reach. `None` while anything is lacking.

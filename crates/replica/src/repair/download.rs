@@ -32,8 +32,8 @@ pub(super) struct Download {
     split_at: Duration,
     /// An archive that has failed may take long to fail again.
     archive_rests_until: Duration,
-    /// Whether nothing has come for a while, at some time.
-    has_stalled: bool,
+    /// Whether both pieces and copies are sought.
+    pub seeks_everywhere: bool,
     /// Where the copy is that has failed, unless the archive does not even list one.
     pub replaces: Option<Place>,
 }
@@ -61,7 +61,7 @@ impl Slot {
 
 impl Download {
     pub fn new(file: FileId, now: Duration, replaces: Option<Place>) -> Self {
-        let (draft, window, end, has_stalled) = Default::default();
+        let (draft, window, end, seeks_everywhere) = Default::default();
         let archive_rests_until = if replaces.is_none() { now + RETRY } else { now };
         Self {
             file,
@@ -71,7 +71,7 @@ impl Download {
             advanced_at: now,
             split_at: now,
             archive_rests_until,
-            has_stalled,
+            seeks_everywhere,
             replaces,
         }
     }
@@ -133,9 +133,9 @@ impl Download {
             .map(|it| history.pages(self.file, it, Caching::Bypassed));
         let archive = archive.filter(|_| self.file.kind != FileKind::Sheet);
         let head_start = if self.file.kind == FileKind::State { RETRY } else { Duration::ZERO };
-        self.has_stalled |= self.advanced_at + RETRY <= now;
+        self.seeks_everywhere |= self.advanced_at + RETRY <= now;
         let is_coded = history.is_coded(self.file);
-        let pieces = (is_coded || (self.has_stalled && self.file.kind == FileKind::Chunk))
+        let pieces = (is_coded || (self.seeks_everywhere && self.file.kind == FileKind::Chunk))
             .then(|| history.gatherer().pages(self.file, Reach::Whole));
         let mut has_any = false;
         for slot in self.window.iter_mut().filter(|it| it.bytes.is_none()) {
@@ -162,7 +162,7 @@ impl Download {
                         };
                     read.ok()
                 });
-                if bytes.is_none() && (!is_coded || self.has_stalled) {
+                if bytes.is_none() && (!is_coded || self.seeks_everywhere) {
                     history.peers().want(*part);
                 }
             }

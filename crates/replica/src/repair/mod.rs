@@ -17,7 +17,6 @@ mod target;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_history::{FileId, FileKind, GROUP_CUTS, Part, Peers, Place};
@@ -36,6 +35,7 @@ pub use self::scrub::Scrubber;
 pub(crate) use self::scrub::is_overdue;
 use self::target::Target;
 use crate::doubts::Cause;
+use crate::pulses::Pulse;
 use crate::shared::{Shared, unless_fatal};
 
 /// The rest before anything that has failed is tried again.
@@ -55,10 +55,13 @@ const USED_LISTING_INTERVAL: Duration = Duration::from_secs(10);
 /// Reviews history and mends it, in steps that may wait for the archive.
 pub struct Repairer {
     shared: Arc<Shared>,
+    pulse: Arc<Pulse>,
     reviewer: Reviewer,
     /// The oldest has the first call on the window.
     downloads: Vec<Download>,
     retry_at: BTreeMap<FileId, Duration>,
+    /// Until when these come after all other files.
+    gives_way_until: BTreeMap<FileId, Duration>,
     /// How many parts came in the last `WINDOW_TIME`, and when that ended.
     delivered: (usize, Duration),
     listing: Listing,
@@ -73,10 +76,12 @@ impl Repairer {
         let (reviewer, downloads, retry_at, delivered, listing, room, target) = Default::default();
         let remaker = Remaker::new(&shared);
         Self {
+            pulse: shared.pulses.add(),
             shared,
             reviewer,
             downloads,
             retry_at,
+            gives_way_until: BTreeMap::new(),
             delivered,
             listing,
             list_used_at: Duration::ZERO,
@@ -89,7 +94,7 @@ impl Repairer {
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     /// `now` is by any clock that never goes back.
     pub fn step(&mut self, now: Duration) -> Result<bool, Error> {
-        self.shared.repair_steps.fetch_add(1, Relaxed);
+        self.pulse.on_step();
         self.shared.doubts.collect(&self.shared.history);
         let shuns_archive = self.target.step(&self.shared, now)?;
         self.forget_needless_state();
@@ -159,6 +164,7 @@ impl Repairer {
     fn examine_one(&mut self, now: Duration, shuns_archive: bool) -> bool {
         let Shared { history, doubts, .. } = &*self.shared;
         self.retry_at.retain(|_, at| now < *at);
+        self.gives_way_until.retain(|_, until| now < *until);
         let has_room = [false, true].map(|is_state| self.spare_parts(is_state) > 0);
         let is_due = |id: &FileId| {
             has_room[usize::from(id.kind == FileKind::State)]
@@ -166,7 +172,8 @@ impl Repairer {
                 && !self.retry_at.contains_key(id)
                 && self.downloads.iter().all(|it| it.file() != *id)
         };
-        let Some((id, doubt)) = doubts.most_urgent(is_due) else { return false };
+        let first = doubts.most_urgent(|id| is_due(id) && !self.gives_way_until.contains_key(id));
+        let Some((id, doubt)) = first.or_else(|| doubts.most_urgent(is_due)) else { return false };
         let depth = if doubt.is_merely(Cause::Unlisted) { Depth::Probe(0) } else { Depth::Full };
         let pieces = self.shared.pieces_due(id);
         // In a refill, a request for each chunk that is not there would set the pace.
@@ -198,7 +205,11 @@ impl Repairer {
                 if self.room.admits(&self.shared, id) {
                     tracing::debug!(file = id.name(), "fetching a file of history");
                     let replaces = (!is_absent).then(|| home_of(history, id));
-                    self.downloads.push(Download::new(id, now, replaces));
+                    let mut download = Download::new(id, now, replaces);
+                    // A ledger that has yet to replay does not know what has been coded since.
+                    let newest = history.table().newest().map(|it| it.last_height);
+                    download.seeks_everywhere = Some(self.shared.executed_height()) < newest;
+                    self.downloads.push(download);
                 } else {
                     let chunks = doubts.files().into_iter().filter(|it| it.kind == FileKind::Chunk);
                     self.retry_at.extend(chunks.map(|id| (id, now + RETRY)));
@@ -269,7 +280,11 @@ impl Repairer {
                         "no peer supplies a file, or the disk fails it"
                     );
                     self.room.release(id);
-                    self.retry_at.insert(id, now + if is_state { RETRY } else { GIVE_WAY_AFTER });
+                    let turn_at = now + if is_state { RETRY } else { GIVE_WAY_AFTER };
+                    // Its sources may be back at any moment.
+                    let is_idle = matches!(progress, Some(Progress::Idle(_)));
+                    self.retry_at.insert(id, if is_idle { now + RETRY } else { turn_at });
+                    self.gives_way_until.insert(id, turn_at);
                 }
             }
             self.downloads.remove(index);

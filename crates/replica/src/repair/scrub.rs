@@ -9,6 +9,7 @@ use tidewater_storage::Error;
 
 use super::check::{Depth, Verdict, check, home_of};
 use super::{RETRY, review};
+use crate::pulses::Pulse;
 use crate::shared::{Shared, unless_fatal};
 
 /// The least pace, of all readers together.
@@ -45,6 +46,7 @@ pub(crate) fn is_overdue(shared: &Shared) -> bool {
 /// One of the readers that share the scrub. Its steps wait for the archive.
 pub struct Scrubber {
     shared: Arc<Shared>,
+    pulse: Arc<Pulse>,
     readers: u32,
     /// A cut that could not be read for now.
     claimed: Option<u64>,
@@ -85,12 +87,20 @@ impl Slices {
 
 impl Scrubber {
     pub(crate) fn new(shared: Arc<Shared>, readers: u32) -> Self {
-        Self { shared, readers, claimed: None, slices: None, next_at: None }
+        Self {
+            pulse: shared.pulses.add(),
+            shared,
+            readers,
+            claimed: None,
+            slices: None,
+            next_at: None,
+        }
     }
 
     /// Reads a chunk, or a slice of it, if one is due, and says whether one was. `now` is by any clock that never goes
     /// back.
     pub fn step(&mut self, now: Duration) -> Result<bool, Error> {
+        self.pulse.on_step();
         let Shared { store, history, doubts, .. } = &*self.shared;
         let round = store.options().max_scrub_age / ROUNDS_PER_MAX_AGE;
         let rest = REST.min(round / 4);

@@ -4,6 +4,7 @@ use tidewater_lab_disk::MemoryDisk;
 use tidewater_protocol::Height;
 use tidewater_validator::{Execution, Missing, Write};
 
+use crate::handovers::{self, LAST, enter, execute_the_last, seal_and_go_on};
 use crate::history::{BLOCKS, History};
 use crate::joining::checkpoint_at;
 use crate::rig::Rig;
@@ -34,6 +35,37 @@ fn random_damage_gives_no_wrong_answer_and_is_mended() {
         chunks_mended += parts;
     }
     assert!(records_mended > 0 && chunks_mended > 0);
+}
+
+/// The blocks are only in the write log, or in a chunk too, or under the next committee's seal.
+#[test]
+fn h5_damaged_blocks_of_an_ended_epoch_are_written_again() {
+    let history = handovers::history();
+    let after_handover = |stage| {
+        let (mut rig, handover) = execute_the_last(Rig::at(&history, LAST.0 - 1));
+        enter(&mut rig, &handover);
+        match stage {
+            "uncut" => {}
+            "cut" => rig.keep(),
+            _ => seal_and_go_on(&mut rig),
+        }
+        rig
+    };
+    let peer = after_handover("sealed");
+    for stage in ["uncut", "cut", "sealed"] {
+        for kinds in [&["segment-"][..], &["chunk-0"], &["segment-", "chunk-0"]] {
+            let mut rig = after_handover(stage);
+            for file in kinds.iter().flat_map(|it| rig.files(it)) {
+                rig.disk.tamper(&file, |bytes| bytes.fill(0)).unwrap();
+            }
+            rig.stays();
+            rig.mend(&peer);
+            let rig = rig.after_power_loss(0);
+            rig.assert_has_cuts_of(&peer);
+            assert_eq!(rig.cuts().last().unwrap().last_height, LAST);
+            assert_eq!(rig.whole_log(), peer.whole_log(), "{kinds:?} when {stage}");
+        }
+    }
 }
 
 #[test]

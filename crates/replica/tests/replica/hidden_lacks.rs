@@ -115,3 +115,24 @@ fn a6_a_spoiled_chunk_that_peers_have_supplied_is_lacking_until_it_is_archived_a
     rig.mend(&peer);
     assert!(rig.archive().gives_back(FileId::chunk(&rig.cuts()[3])).unwrap());
 }
+
+#[test]
+fn a6_an_archive_with_one_spoiled_file_is_not_whole_until_the_others_are_read() {
+    let history = History::heavy();
+    let mut rig = Rig::aged(&history);
+    let (_, files) = rig.archive().inventory().unwrap().base.unwrap();
+    files.iter().for_each(|it| rig.objects().tamper(&it.name(), |bytes| bytes[9] ^= 1));
+    // So the sweep does, which stops at the first.
+    let standing = rig.reader().history().standing();
+    standing.note([tidewater_history::Lack::File(files[0])]);
+    let is_mended = |second| {
+        _ = rig.archiver.as_ref().unwrap().step(rig.now + std::time::Duration::from_secs(second));
+        !standing.lacks_more_than_copies()
+    };
+    assert!((1..50).any(is_mended) && !rig.is_whole());
+
+    rig.now += std::time::Duration::from_secs(50);
+    rig.mend(&Rig::at(&history, 0));
+    let (_, files) = rig.archive().inventory().unwrap().base.unwrap();
+    assert!(files.into_iter().all(|it| rig.archive().gives_back(it).unwrap()));
+}

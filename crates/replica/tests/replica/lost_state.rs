@@ -1,10 +1,12 @@
 //! W17: files of state that no member has.
 
-use tidewater_history::Part;
+use tidewater_history::{FileKind, Part};
 use tidewater_protocol::{Height, ValidatorIndex};
 use tidewater_storage::Disk;
-use tidewater_validator::Read;
+use tidewater_testkit::expect_failure;
+use tidewater_validator::{Missing, Read};
 
+use crate::coding::{self, Member};
 use crate::history::{BLOCKS, History};
 use crate::joining::checkpoint_at;
 use crate::rig::Rig;
@@ -133,4 +135,41 @@ fn w10_a_peers_request_for_a_damaged_file_of_state_sets_off_its_repair() {
     assert!(is_whole_after(&mut rig, 0) && is_whole_after(&mut rig, file.size_bytes));
     rig.disk.tamper(&file.name(), |bytes| bytes[9] ^= 1).unwrap();
     assert!(!is_whole_after(&mut rig, 0));
+}
+
+fn start_without_any_state(rig: Rig) -> Rig {
+    rig.files("state-").iter().for_each(|it| rig.disk.tamper(it, |it| it.fill(0)).unwrap());
+    rig.objects().objects.lock().retain(|name, _| !name.contains("/state/"));
+    rig.after_power_loss(0)
+}
+
+#[test]
+fn w19_a_member_that_is_back_at_genesis_asks_for_pieces_at_once() {
+    let history = coding::history();
+    let mut rig = Member::of(start_without_any_state(Member::coded(&history, 0).rig), 0).rig;
+    let is_chunk =
+        |it: &Missing| matches!(it, Missing::Part(it) if it.file.kind == FileKind::Chunk);
+    assert!((0..10).any(|_| {
+        rig.tend();
+        rig.supply_parts(&[]);
+        rig.asked.iter().any(is_chunk)
+    }));
+    assert!(!rig.reader().history().gatherer().take_requests(rig.now).is_empty());
+}
+
+#[test]
+fn p6_a_start_without_any_state_reads_no_more_of_a_longer_history() {
+    let history = History::new();
+    let [short, long] = [BLOCKS / 4, BLOCKS].map(|height| {
+        let mut rig = Rig::archiving(&history, Default::default());
+        rig.run_sealed_to(height);
+        let before = rig.objects().requests.lock().gets;
+        let rig = start_without_any_state(rig);
+        assert_eq!(rig.reader().head().height, rig.cuts().last().unwrap().last_height);
+        rig.objects().requests.lock().gets - before
+    });
+    assert!(long < 8 * short, "worse than stalls-5: {short} and {long} reads");
+    expect_failure("stalls-5", "it replays all", || {
+        assert!(long < 2 * short, "it replays all history: {short} and {long} reads");
+    });
 }

@@ -99,6 +99,22 @@ fn w10_a_chunk_is_mended_although_every_copy_of_it_is_damaged() {
     rig.assert_stands_alone();
 }
 
+/// More chunks are lost than are fetched at once, so they give way to each other.
+#[test]
+fn w10_a_refill_goes_on_as_soon_as_its_sources_are_back() {
+    let history = History::of(TestNetwork::with_cuts(4, 400));
+    let peer = Rig::at(&history, BLOCKS);
+    for outage_s in [15, 25, 35, 45] {
+        let mut rig = Rig::archiving(&history, Default::default());
+        rig.run_sealed_to(BLOCKS);
+        rig.objects().objects.lock().retain(|name, _| !name.contains("/chunks/"));
+        assert!(!rig.stays() && rig.cuts().len() > 20);
+        (0..outage_s).for_each(|_| rig.tend());
+        let mended_after_s = (0..60).position(|_| !rig.supply(&peer)).unwrap();
+        assert!(mended_after_s < 10, "{mended_after_s} s after an outage of {outage_s} s");
+    }
+}
+
 #[test]
 fn w10_a_part_that_only_waits_its_turn_is_not_split() {
     let history = History::new();

@@ -173,3 +173,20 @@ fn c10_nobody_counts_on_a_member_whose_cut_is_overdue() {
     );
     assert!(rig.stays());
 }
+
+#[test]
+fn w15_history_is_not_whole_while_any_reader_of_the_scrub_hangs() {
+    let history = History::new();
+    let mut rig = Rig::aged(&history);
+    let mut readers = [(); 2].map(|()| rig.replica.keeper.scrubber(2));
+    let mut is_whole_at = |minute: u64, running: usize| {
+        rig.now = Duration::from_secs(minute * 60);
+        rig.tend();
+        readers[..running].iter_mut().for_each(|it| _ = it.step(rig.now).unwrap());
+        rig.tally.watch_repair(rig.now);
+        rig.is_whole()
+    };
+    assert!((3..20).all(|minute| is_whole_at(minute, 2)));
+    assert_eq!((20..60).filter(|&minute| is_whole_at(minute, 1)).max(), Some(23));
+    assert!(is_whole_at(60, 2));
+}
