@@ -15,5 +15,5 @@ mod packing;
 pub use corruption::corrupt_folder;
 pub use faulty::{Controls, Effects, FaultyDisk};
 pub use memory::{Image, MemoryDisk};
-pub use objects::{MemoryObjects, ObjectFaults, ObjectRequests};
+pub use objects::{MemoryObjects, ObjectFaults, ObjectRequests, Written};
 pub use packer::Packer;

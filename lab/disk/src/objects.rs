@@ -49,6 +49,15 @@ pub struct ObjectRequests {
     pub lists: usize,
 }
 
+/// An object that was stored or removed.
+#[derive(Clone, Debug)]
+pub struct Written {
+    /// Its name.
+    pub name: String,
+    /// Which of the two.
+    pub is_removed: bool,
+}
+
 /// The store.
 #[derive(Default)]
 pub struct MemoryObjects {
@@ -58,8 +67,8 @@ pub struct MemoryObjects {
     pub requests: Mutex<ObjectRequests>,
     /// What it holds.
     pub objects: Mutex<Contents>,
-    /// If there is a list, the name of each object that is stored or removed is added.
-    pub written: Mutex<Option<Vec<String>>>,
+    /// If there is a list, each object that is stored or removed is added.
+    pub written: Mutex<Option<Vec<Written>>>,
     /// What lies under the mount point.
     pub hidden: Mutex<Contents>,
     /// What a read gets instead, unless it bypasses the cache.
@@ -90,11 +99,14 @@ impl MemoryObjects {
         Ok(if is_mounted { self.objects.lock() } else { self.hidden.lock() })
     }
 
-    fn begin_write(&self, name: &str) -> io::Result<()> {
+    fn begin_write(&self, name: &str, is_removed: bool) -> io::Result<()> {
         if let Some(left) = &mut self.faults.lock().writes_left {
             *left = left.checked_sub(1).ok_or(io::ErrorKind::TimedOut)?;
         }
-        self.written.lock().iter_mut().for_each(|names| names.push(name.into()));
+        self.written
+            .lock()
+            .iter_mut()
+            .for_each(|it| it.push(Written { name: name.into(), is_removed }));
         Ok(())
     }
 
@@ -113,7 +125,7 @@ impl MemoryObjects {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if !faults.is_forgetful {
-            self.begin_write(name)?;
+            self.begin_write(name, false)?;
             objects.insert(name.into(), bytes);
         }
         Ok(())
@@ -142,7 +154,7 @@ impl MemoryObjects {
     }
 
     fn delete(&self, is_mounted: bool, name: &str) -> io::Result<()> {
-        self.begin_write(name)?;
+        self.begin_write(name, true)?;
         self.reach(is_mounted)?.remove(name);
         self.cached.lock().remove(name);
         Ok(())

@@ -2,6 +2,7 @@
 
 use tidewater_scenario::{Fault, FaultKind, FaultPlan, MarkFate, Who};
 use tidewater_simulator::{Run, Scenario, Widening, run_seeds, simulate};
+use tidewater_testkit::expect_failure;
 
 const OLD_QUORUM: &str = include_str!("../plans/old-quorum-forks.toml");
 
@@ -89,4 +90,34 @@ fn signers_that_come_and_go_break_no_promise_even_without_their_marks() {
         let summary = run_seeds(0..12, |seed| simulate(&scenario(seed), None), |_| {});
         assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
     }
+}
+
+/// The longest gap between receipts, in whole seconds. Nothing but waits may go wrong.
+fn gap_s(mut scenario: Scenario, (rate_per_s, seconds): (f64, f64), faults: &str) -> u64 {
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (rate_per_s, seconds);
+    let faults = FaultPlan::parse_for(faults, scenario.validators).unwrap();
+    let run = simulate(&scenario.with_faults_as_they_fall(faults), None);
+    let is_wait = |it: &str| it.starts_with("no new receipt") || it.contains("on a stable network");
+    assert!(run.violations.iter().all(|it| is_wait(&it.detail)), "{:?}", run.violations);
+    run.longest_gap.as_secs()
+}
+
+#[test]
+fn p6_holds_when_five_of_seven_return_with_disks_that_are_26_s_old() {
+    let faults =
+        "[[fault]]\nkind = 'rollback'\nwho = [0, 1, 2, 3, 4]\nat_s = 30\nfor_s = 1\nage_s = 26";
+    let gap_s = gap_s(Scenario::at_target(7, 0, 128), (40_000.0, 35.0), faults);
+    assert!(gap_s < 20, "worse than known-22: {gap_s} s");
+    expect_failure("known-22", "no receipt", || assert!(gap_s < 10, "no receipt for {gap_s} s"));
+}
+
+#[test]
+fn p6_holds_when_a_bare_quorum_restarts_on_a_tenth_of_a_core() {
+    let faults = "[[fault]]\nkind = 'crash'\nwho = [5, 6]\nat_s = 10
+        [[fault]]\nkind = 'power-loss'\nwho = [0, 1, 2, 3, 4]\nat_s = 10\nfor_s = 1";
+    let starved = |seed| Scenario::at_target(7, seed, 32).on_hosts(1).slower_by(10.0);
+    let long =
+        (0..3).map(|seed| gap_s(starved(seed), (8_000.0, 30.0), faults)).find(|&it| it >= 10);
+    assert!(long < Some(60), "worse than known-26: {long:?} s");
+    expect_failure("known-26", "no receipt", || assert_eq!(long, None, "no receipt for so long"));
 }

@@ -3,16 +3,34 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidewater_checker::Promise;
+use tidewater_checker::{Promise, Violation};
 use tidewater_protocol::Parameters;
 use tidewater_scenario::{FaultKind, FaultPlan, Who};
-use tidewater_simulator::{Run, Scenario, Situation, Summary, Trace, run_seeds, simulate};
+use tidewater_simulator::{Failure, Run, Scenario, Situation, Summary, Trace, run_seeds, simulate};
 use tidewater_testkit::expect_failure;
 
 fn passing(seeds: Range<u64>, run: impl Fn(u64) -> Run + Sync) -> Summary {
     let summary = run_seeds(seeds, run, |_| {});
     assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
     summary
+}
+
+/// Runs seeds in groups until one fails, and gives what those have found. `check` sees every run,
+/// so that a mark hides nothing else.
+fn first_findings(
+    seeds: Range<u64>,
+    run: impl Fn(u64) -> Run + Sync,
+    check: impl Fn(&Run) + Sync,
+) -> Vec<Failure> {
+    let groups = seeds.step_by(4).map(|first| run_seeds(first..first + 4, &run, &check).violations);
+    groups.into_iter().find(|it| !it.is_empty()).unwrap_or_default()
+}
+
+#[track_caller]
+fn assert_finds_at_most(run: &Run, finding: &str) {
+    let is_known =
+        |it: &Violation| it.promise == Promise::Recovery && it.detail.starts_with(finding);
+    assert!(run.violations.iter().all(is_known), "seed {}: {:?}", run.seed, run.violations);
 }
 
 fn drawn(validators: usize, seeds: Range<u64>) -> Summary {
@@ -205,13 +223,12 @@ fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
 #[test]
 fn leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed() {
     let situation = Situation::named("leaders-stretch-patience").unwrap();
-    expect_failure("ordering-12", "p99_s_after_warm_up", || {
-        for first in (0..800).step_by(8) {
-            passing(first..first + 8, |seed| {
-                situation.simulate(&situation.scenario(7, seed), None)
-            });
-        }
+    let run = |seed| situation.simulate(&situation.scenario(7, seed), None);
+    let found = first_findings(0..800, run, |run| {
+        assert_finds_at_most(run, "p99_s_after_warm_up");
+        assert!(run.figures["p99_s_after_warm_up"] < 4.5, "worse than ordering-12");
     });
+    expect_failure("ordering-12", "p99_s_after_warm_up", || assert!(found.is_empty(), "{found:?}"));
 }
 
 #[test]
@@ -265,9 +282,10 @@ fn outage_with_lucky_liars(seed: u64) -> Run {
 /// One of the seven is patient. The outage ends with the rehearsal's draw in about one seed of four.
 #[test]
 fn p6_holds_after_an_outage_even_if_liars_win_seven_elections_in_a_row() {
-    expect_failure("ordering-6", "no new receipt for 1", || {
-        for first in (0..64).step_by(4) {
-            passing(first..first + 4, outage_with_lucky_liars);
-        }
+    let found = first_findings(0..64, outage_with_lucky_liars, |run| {
+        assert_finds_at_most(run, "no new receipt");
+        assert!(run.longest_gap.as_secs() < 12, "worse than ordering-6: {:?}", run.longest_gap);
     });
+    assert!(found.iter().all(|it| it.reached["draws won by liars in a row"] >= 5), "{found:?}");
+    expect_failure("ordering-6", "no new receipt", || assert!(found.is_empty(), "{found:?}"));
 }

@@ -7,7 +7,7 @@ use serde::{Serialize, Serializer};
 use tidewater_checker::{Ending, Promise};
 use tidewater_scenario::FaultKind;
 
-use crate::{Run, Widening};
+use crate::Run;
 
 /// One bug may fail every seed. The first few are enough to find it by.
 const MOST_FAILURES: usize = 200;
@@ -62,8 +62,8 @@ pub struct Failure {
     pub detail: String,
     /// What else was seen, so that a known issue hides nothing.
     pub later: Vec<(Promise, String)>,
-    /// Those of a wide seed.
-    pub widenings: Vec<&'static str>,
+    /// [What else happened](Run::reached) in it, by which a known issue is told from another cause.
+    pub reached: BTreeMap<&'static str, u64>,
 }
 
 /// A distribution, kept to four significant digits.
@@ -115,9 +115,8 @@ impl Summary {
             let (promise, detail) = (first.promise, first.detail.clone());
             let later =
                 run.violations[1..].iter().map(|it| (it.promise, it.detail.clone())).collect();
-            let names = Widening::ALL.iter().map(|it| it.name());
-            let widenings = names.filter(|name| run.reached.contains_key(name)).collect();
-            self.violations.push(Failure { seed: run.seed, promise, detail, later, widenings });
+            let reached = run.reached.clone();
+            self.violations.push(Failure { seed: run.seed, promise, detail, later, reached });
             self.violations.sort_by_key(|failure| failure.seed);
             self.violations.truncate(MOST_FAILURES);
         }

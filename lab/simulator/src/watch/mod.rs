@@ -274,9 +274,9 @@ impl Watch {
     }
 
     /// A leader fetches its block's certified batches at once, even if its signer keeps it from proposing.
-    pub fn on_own_block(&mut self, epoch: Epoch, block: &Block) {
+    pub fn on_own_block(&mut self, leader: ValidatorIndex, epoch: Epoch, block: &Block) {
         let watch = self.epoch(epoch);
-        watch.pledges.on_proposed(block, &watch.roster.committee);
+        watch.pledges.on_built(leader, block, &watch.roster.committee);
     }
 
     /// Notes how old a block was, by the validator's own clock, when it learnt of its commit.

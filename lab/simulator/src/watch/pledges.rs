@@ -20,7 +20,7 @@ pub struct Pledges {
     bundles: BTreeMap<BundleDigest, Bundle>,
     /// Those open batches that a block has been proposed with. They wait for no quota (D6).
     proposed: BTreeSet<BatchDigest>,
-    /// Those who signed for them only after that.
+    /// Those who signed for them only after that, or after they had built such a block themselves.
     uncharged: BTreeSet<(BatchDigest, ValidatorIndex)>,
     committed: BTreeSet<BatchDigest>,
     committed_until: Timestamp,
@@ -122,6 +122,18 @@ impl Pledges {
     pub fn on_proposed(&mut self, block: &Block, committee: &Committee) {
         if block.check_proofs(committee).is_ok() {
             self.proposed.extend(block.batches().iter().map(BatchHeader::digest));
+        }
+    }
+
+    /// A block that is never sent shows its proofs only to the leader that has built it.
+    pub fn on_built(&mut self, leader: ValidatorIndex, block: &Block, committee: &Committee) {
+        let is_unsigned = |digest: &BatchDigest| {
+            self.open.get(digest).is_some_and(|it| !it.signers.contains(leader))
+        };
+        let unsigned =
+            Vec::from_iter(block.batches().iter().map(BatchHeader::digest).filter(is_unsigned));
+        if !unsigned.is_empty() && block.check_proofs(committee).is_ok() {
+            self.uncharged.extend(unsigned.into_iter().map(|digest| (digest, leader)));
         }
     }
 

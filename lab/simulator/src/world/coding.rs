@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidewater_checker::Promise;
 use tidewater_history::{FileId, pieces};
+use tidewater_lab_disk::Written;
 use tidewater_protocol::{CutNumber, Digest, Epoch, PIECES_NEEDED, PieceSet, ValidatorIndex};
 
 use super::{Load, STEP, World};
@@ -54,19 +55,16 @@ impl Inventory {
             self.after_fault(hosts, world);
             self.check_quorum(host, world);
         }
-        for (index, name) in written.iter().enumerate() {
+        for &Written { ref name, is_removed } in &written {
             let Some((cut, piece)) = parse(name) else { continue };
             let is_coded = cut < self.chunks.len() as u64;
-            if !host.archive.objects.lock().contains_key(name) && (piece.is_some() || !is_coded) {
+            if is_removed && (piece.is_some() || !is_coded) {
                 world.watch.accuse(id.validator, Promise::AckedIsSaved, &format!("deleted {name}"));
             } else if is_coded {
                 self.look_at(host, name);
                 self.check_chunk(cut, hosts, world);
-                // One task can store a copy, then its pieces, and then drop it.
-                let is_dropped = !host.archive.objects.lock().contains_key(name)
-                    && !written[index + 1..].contains(name);
                 let own = host.process.as_ref().map(|it| it.dealt_pieces()).unwrap_or_default();
-                if is_dropped && !self.pieces(id.validator, cut).covers(own) {
+                if is_removed && !self.pieces(id.validator, cut).covers(own) {
                     let detail = format!("deleted {name} without having its pieces (X4)");
                     world.watch.accuse(id.validator, Promise::AckedIsSaved, &detail);
                 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tidewater_checker::{Progress, Promise, RECOVERY_LIMIT, Violation, check_recovery};
 use tidewater_lab_disk::Packer;
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{Timestamp, ValidatorIndex};
 use tidewater_scenario::FaultKind;
 use tidewater_testkit::START;
 
@@ -163,7 +163,7 @@ impl<'a> World<'a> {
         if self.around.scenario.is_coded() {
             self.await_coding(&mut load);
         }
-        if is_all_promised && self.around.scenario.has(Widening::Archive) {
+        if is_all_promised && self.is_sound() && self.around.scenario.has(Widening::Archive) {
             self.drill_rebuilds(&mut load);
         }
         let Load { origin, clients, stability, held_bytes, .. } = load;
@@ -211,6 +211,7 @@ impl<'a> World<'a> {
             .into_iter()
             .chain(order_counts)
             .chain(self.handover_counts())
+            .chain(self.liars_wins(&progress, origin))
             .chain(widenings.map(|it| (it.name(), 1)))
             .collect(),
             epochs: watch.newest.0 + 1,
@@ -220,6 +221,19 @@ impl<'a> World<'a> {
             event_count: self.event_count,
             fingerprint: self.fingerprint,
         }
+    }
+
+    /// How many draws in a row liars have won during a gap that breaks P6 (ordering-6).
+    fn liars_wins(&self, progress: &Progress, origin: Timestamp) -> Option<(&'static str, u64)> {
+        let ((gap, from), Surroundings { watch, scenario, .. }) =
+            (progress.longest_gap(), &self.around);
+        let draw_at = |time| {
+            let last = watch.chain.iter().rfind(|it| it.timestamp() <= origin + time)?;
+            (gap > RECOVERY_LIMIT && watch.newest.0 == 0).then_some(last.header().draw)
+        };
+        let draws = Vec::from_iter(draw_at(from)? + 1..=draw_at(from + gap)?);
+        let streaks = draws.split(|&it| watch.is_honest(ValidatorIndex(scenario.winner_of(it))));
+        Some(("draws won by liars in a row", streaks.map(<[_]>::len).max()? as u64))
     }
 
     fn is_sound(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The drill that ends a seed with archives (A1, A6). Its judge is a real rebuild, and no inventory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use rand::seq::{IndexedMutRandom, IndexedRandom};
 use tidewater_checker::Promise;
 use tidewater_history::{Archive, Archiver, History};
 use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
-use tidewater_protocol::{Epoch, Height};
+use tidewater_protocol::{Epoch, Height, Timestamp};
 use tidewater_replica::{Error, Replica, take_up};
 use tidewater_storage::{Identity, Store};
 
@@ -22,6 +23,8 @@ const KINDS: [&str; 5] = ["/handovers/", "/seals/", "/checkpoints/", "/state/", 
 /// For the drill's review. No validator's own ticket is as high.
 const TICKET: u64 = u64::MAX;
 const MENDING_LIMIT: Duration = Duration::from_secs(90);
+/// How long a validator may go on calling itself whole, once it knows of a lack.
+const NOTICE_LIMIT: Duration = Duration::from_secs(3);
 /// A stop gives up after so many failures.
 const MOST_FAILURES: usize = 3;
 
@@ -29,9 +32,10 @@ const MOST_FAILURES: usize = 3;
 type Reach = (Epoch, Height);
 
 impl World<'_> {
-    /// Every whole member's archive loses objects while it runs. It must be whole after a review, and can then
-    /// be rebuilt up to its seal. Then it loses more, and stops with a read that fails. If that stop is
-    /// clean, it can be rebuilt up to its last block.
+    /// A whole member can be rebuilt up to its seal, unless it has damage that it cannot know of yet (known-4).
+    /// So it is judged before its archive loses objects, when it is whole again after it has noticed a loss,
+    /// and after a review. Then it loses more, and stops with a read that fails. If that stop is clean, it can
+    /// be rebuilt up to its last block.
     pub(super) fn drill_rebuilds(&mut self, load: &mut Load) {
         let is_calm = |host: &&Host| {
             load.stability.majority.contains(&host.id)
@@ -41,11 +45,16 @@ impl World<'_> {
         let whole = self.honest_hosts().filter(is_calm).filter(|it| is_whole(it));
         let mut due: Vec<(HostId, Reach)> =
             whole.filter_map(|it| Some((it.id, archived(it, &self.around)?))).collect();
-        for &(id, _) in &due {
-            harm(&self.hosts[id.index()].archive, id, &mut self.around);
+        for &(id, reach) in &due {
+            let (host, world) = (&self.hosts[id.index()], &mut self.around);
+            if !host.was_archive_struck {
+                check(copy_of(host), (id, reach), "is whole without any loss", world);
+            }
+            harm(&host.archive, id, world);
         }
-        let limit = self.around.now() + MENDING_LIMIT;
+        let (limit, mut noticed) = (self.around.now() + MENDING_LIMIT, BTreeMap::new());
         while self.is_sound() && !due.is_empty() {
+            due.iter().for_each(|&it| self.check_after_notice(it, &mut noticed));
             // One that restarts forgets the ticket.
             let running = due.iter().filter_map(|it| self.hosts[it.0.index()].awake());
             running.for_each(|it| it.reader.want_review(TICKET));
@@ -62,6 +71,26 @@ impl World<'_> {
                 self.around.watch.accuse(id.validator, Promise::Recovery, detail);
             }
             self.advance(STEP, Some(load));
+        }
+    }
+
+    /// `noticed` has those who have found a lack, and from when their "whole" must be true again.
+    fn check_after_notice(
+        &mut self,
+        (id, reach): (HostId, Reach),
+        noticed: &mut BTreeMap<HostId, Timestamp>,
+    ) {
+        let (host, now) = (&self.hosts[id.index()], self.around.now());
+        if host.awake().is_some_and(|it| it.reader.history().standing().lacks_more_than_copies()) {
+            noticed.entry(id).or_insert(now + NOTICE_LIMIT);
+        }
+        let Some(from) = noticed.get_mut(&id) else { return };
+        if !is_whole(host) {
+            *from = now;
+        } else if *from <= now {
+            noticed.remove(&id);
+            self.around.meter.count("rebuilds after a noticed loss", 1);
+            check(copy_of(host), (id, reach), "is whole again", &mut self.around);
         }
     }
 }
