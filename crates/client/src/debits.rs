@@ -12,12 +12,11 @@ use std::time::{Duration, Instant, SystemTime};
 use futures_util::future::try_join_all;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{
-    Balance, Currency, DebitCount, Height, Receipt, Reference, Timestamp, Transfer, TransferId,
-    Verified, WalletId,
+    Balance, Currency, DebitCount, Height, Outcome, Receipt, Reference, Timestamp, Transfer,
+    TransferId, Verified, WalletId,
 };
 use tidewater_rpc::LogRecord;
 
-use crate::outbox::vetoes::is_veto;
 use crate::reads::Start;
 use crate::waits::POLL_INTERVAL;
 use crate::witnessed::{Debit, Witnessed};
@@ -83,18 +82,18 @@ impl Debits {
             let (entry, results) = (receipt.entry(), &receipt.results.statement);
             for (wallet, currency) in network.debited_by(transfer, entry.outcome, results.height) {
                 let Some(payer) = wallets.get(&wallet) else { continue };
-                let (block, debit) =
-                    ((results.height, results.timestamp), self.debit_in(transfer, wallet));
+                let (block, debit) = (
+                    (results.height, results.timestamp),
+                    self.debit_in(transfer, entry.outcome, wallet),
+                );
                 payer.witnessed.lock().add(currency, block, entry.position, debit);
             }
         }
     }
 
     /// The end of a hold uses up a reference only if the wallet's own outbox has made it.
-    fn debit_in(&self, transfer: &Transfer, wallet: WalletId) -> Option<Debit> {
-        if is_veto(transfer) {
-            self.storage.note_veto(transfer.id());
-        }
+    fn debit_in(&self, transfer: &Transfer, outcome: Outcome, wallet: WalletId) -> Option<Debit> {
+        self.storage.note_debit(transfer, outcome);
         let is_own_ending = transfer.resolves()
             && transfer.deadline().payer_count().is_some()
             && transfer.signers().any(|it| self.storage.share_references(wallet, it.wallet));
@@ -292,7 +291,8 @@ impl Debits {
         since: Timestamp,
         end @ DebitCount(closing): DebitCount,
     ) -> Result<Vec<Debit>, ReadError> {
-        let debit = |LogRecord { transfer, .. }| self.debit_in(&transfer, closing.wallet);
+        let debit =
+            |LogRecord { transfer, outcome, .. }| self.debit_in(&transfer, outcome, closing.wallet);
         let start = opening.map_or(Start::Since(since), Start::After);
         let mut reading = std::pin::pin!(self.client.history(start, end.into(), debit));
         let witnessed = || {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use async_trait::async_trait;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidewater_protocol::{
-    Currency, Height, NetworkId, Reference, Timestamp, Transfer, TransferId, WalletId,
+    Currency, Height, NetworkId, Outcome, Reference, Timestamp, Transfer, TransferId, WalletId,
 };
 
 use crate::paid_file::Known;
@@ -101,9 +101,9 @@ pub trait OutboxStorage: Send + Sync {
     /// The ledger now keeps all their rejections, so they need not be given again.
     async fn note_early_orders_kept(&self, _wallet: WalletId) {}
 
-    /// Says of a debit that is about to be added that it is a [veto](crate::Outbox::keep_early_rejections).
-    /// Where wallets share references, any other debit under its reference must count before it.
-    fn note_veto(&self, _id: TransferId) {}
+    /// Shows a debit that is about to be added. Where wallets share references, one that has paid must count
+    /// before a rejection, and any before a [veto](crate::Outbox::is_veto).
+    fn note_debit(&self, _transfer: &Transfer, _outcome: Outcome) {}
 
     /// Whether it holds orders of this wallet that only the debits show. No horizon applies then.
     fn hides_orders(&self, _wallet: WalletId) -> bool {

@@ -1,19 +1,42 @@
 //! What the wallets' statements say has been paid. It stays in the database, however much it is.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use sqlx::{AnyConnection, query, query_as, query_scalar};
-use tidewater_client::{Cursor, Cursors, DebitReading, Stretch};
+use tidewater_client::{Cursor, Cursors, DebitReading, Outbox, Stretch};
 use tidewater_protocol::{
-    DebitCount, Digest, Height, Reference, Timestamp, TransferId, WalletId, codec,
+    DebitCount, Digest, Height, Outcome, Reference, Timestamp, Transfer, TransferId, WalletId,
+    codec,
 };
 
 use crate::Store;
 use crate::database::{InTime, bytes_in, for_rows};
+use crate::payment::gateway_code;
 
 pub(crate) type Found = (Option<TransferId>, Cursors);
+
+/// Of the debits under one reference, the highest counts. The column `claims` has these numbers.
+#[derive(Clone, Copy)]
+pub(crate) enum Rank {
+    Veto = -1,
+    /// No outbox has made it, so it may be a fee.
+    Plain = 0,
+    Rejection = 1,
+    Payment = 2,
+}
+
+impl Rank {
+    pub fn of_unpaid(transfer: &Transfer, outcome: Outcome) -> Option<Self> {
+        let is_unpaid = outcome != Outcome::Applied || gateway_code(transfer).is_some();
+        is_unpaid.then(|| if Outbox::is_veto(transfer) { Self::Veto } else { Self::Rejection })
+    }
+
+    fn of_paid(id: TransferId) -> Self {
+        if id.deadline().payer_count().is_some() { Self::Payment } else { Self::Plain }
+    }
+}
 
 pub(crate) async fn cursors(reader: &mut AnyConnection, wallet: WalletId) -> sqlx::Result<Cursors> {
     let select =
@@ -127,14 +150,13 @@ pub(crate) async fn forget_all(store: &Store) -> sqlx::Result<()> {
     change.commit().in_time().await
 }
 
-/// Of the debits under one reference, an outbox's counts first, and a veto last.
 pub(crate) async fn add(
     store: &Store,
     wallet: WalletId,
     stretch: Stretch,
-    vetoes: &HashSet<TransferId>,
+    unpaid: impl Fn(TransferId) -> Option<Rank>,
 ) -> sqlx::Result<()> {
-    let rank = |id| if vetoes.contains(&id) { -1 } else { i64::from(claims(id)) };
+    let rank = |id| unpaid(id).unwrap_or(Rank::of_paid(id)) as i64;
     let mut change = store.begin_unsynced().await?;
     let put = |text: &'static str, Cursor { height, timestamp, count, since }| {
         let account = query(text).bind(wallet.to_string()).bind(stretch.currency.to_string());
@@ -156,14 +178,10 @@ pub(crate) async fn add(
     debits.sort_by_key(|it| (it.0.0, -it.2));
     debits.dedup_by_key(|it| it.0);
     let insert = "INSERT INTO other_debits VALUES ROWS ON CONFLICT (reference) \
-        DO UPDATE SET id = excluded.id, claims = 1 WHERE excluded.claims > other_debits.claims";
+        DO UPDATE SET id = excluded.id, claims = excluded.claims WHERE excluded.claims > other_debits.claims";
     for_rows(&mut change, insert, &debits, 3, |to, it| {
         to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec()).bind(it.2)
     })
     .await?;
     change.commit().in_time().await
-}
-
-fn claims(id: TransferId) -> bool {
-    id.deadline().payer_count().is_some()
 }

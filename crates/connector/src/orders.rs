@@ -14,7 +14,7 @@ use tidewater_protocol::{
 };
 
 use crate::database::{InTime, for_rows};
-use crate::debits::{self, Found};
+use crate::debits::{self, Found, Rank};
 use crate::grouped::Grouped;
 use crate::{Payment, Store};
 
@@ -60,7 +60,8 @@ pub(crate) struct Orders {
     pub store: Store,
     /// Those that share their references: the copy's own, and those to which links lead.
     wallets: RwLock<HashSet<WalletId>>,
-    vetoes: Mutex<HashSet<TransferId>>,
+    /// The debits that have been seen to pay nobody.
+    unpaid: Mutex<HashMap<TransferId, Rank>>,
     filing: Grouped<(Name, Attempt), Option<Filed>>,
     finding: Grouped<Name, Option<Applied>>,
     noting: Grouped<Option<Note>, ()>,
@@ -80,7 +81,7 @@ impl Orders {
         Self {
             store,
             wallets: wallets.into(),
-            vetoes: Mutex::default(),
+            unpaid: Mutex::default(),
             filing: Grouped::new(move |orders| file(filer.clone(), orders)),
             finding: Grouped::new(move |names| find_applied(finder.clone(), names)),
             noting: Grouped::new(move |rows| note_applied(noter.clone(), rows)),
@@ -171,8 +172,10 @@ impl OutboxStorage for Orders {
         select.try_map(|it| transfer_in(&it)).fetch_all(&self.store.readers).await.map_err(failure)
     }
 
-    fn note_veto(&self, id: TransferId) {
-        self.vetoes.lock().expect("nothing panics with it").insert(id);
+    fn note_debit(&self, transfer: &Transfer, outcome: Outcome) {
+        if let Some(rank) = Rank::of_unpaid(transfer, outcome) {
+            self.unpaid.lock().expect("nothing panics with it").insert(transfer.id(), rank);
+        }
     }
 
     fn share_references(&self, one: WalletId, other: WalletId) -> bool {
@@ -194,8 +197,8 @@ impl OutboxStorage for Orders {
         stretch: Stretch,
         _: Timestamp,
     ) -> Result<(), OutboxError> {
-        let vetoes = self.vetoes.lock().expect("nothing panics with it").clone();
-        debits::add(&self.store, wallet, stretch, &vetoes).await.map_err(failure)
+        let unpaid = |id| self.unpaid.lock().expect("nothing panics with it").get(&id).copied();
+        debits::add(&self.store, wallet, stretch, unpaid).await.map_err(failure)
     }
 
     async fn forget(&self, _: WalletId) -> Result<(), OutboxError> {

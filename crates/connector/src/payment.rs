@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use tidewater_client::OutboxError;
-use tidewater_protocol::{Outcome, Rejection, Timestamp, TransferId};
+use tidewater_protocol::{Outcome, Rejection, Timestamp, Transfer, TransferId};
 use utoipa::ToSchema;
 
 use crate::orders::Applied;
@@ -145,17 +145,19 @@ impl Payment {
         }
     }
 
-    /// The ISO 20022 gateway uses up a rejected UETR by a payment to oneself, with the reason in its memo.
     pub(crate) fn vetoed(it: &Applied) -> Option<Self> {
-        let code =
-            str::from_utf8(it.transfer.memo()).ok()?.strip_prefix("RJCT ")?.split(' ').next()?;
-        let moves_nothing = it.transfer.legs().next().is_some_and(|leg| leg.from == leg.to);
-        moves_nothing.then(|| Self {
+        gateway_code(&it.transfer).map(|code| Self {
             status: Status::Rejected,
             reason: Some(code.into()),
             ..Self::settled(it)
         })
     }
+}
+
+/// The ISO 20022 gateway uses up a rejected UETR by a payment to oneself, with the reason in its memo.
+pub(crate) fn gateway_code(transfer: &Transfer) -> Option<&str> {
+    let code = str::from_utf8(transfer.memo().strip_prefix(b"RJCT ")?).ok()?.split(' ').next();
+    code.filter(|_| transfer.legs().next().is_some_and(|leg| leg.from == leg.to))
 }
 
 pub(crate) fn rfc_3339(date: Timestamp) -> String {

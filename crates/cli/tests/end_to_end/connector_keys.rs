@@ -358,3 +358,24 @@ fn markers_that_a_loss_has_undone_are_made_again() {
     let found = start(&folder, &[BOB], &options).call("payments?reference=NEW", None).1;
     assert_eq!(found["status"], "applied");
 }
+
+#[test]
+fn another_wallets_rejection_hides_no_payment() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    // Whichever wallet is read first has one of the rejections.
+    let cases = [("ONE", ALICE, BOB), ("OTHER", BOB, ALICE)];
+    for (key, payer, other) in cases {
+        pay_unclaimed(&folder, payer, key);
+        folder
+            .run(&format!(
+                "--json send --from {other} --to {BOB} --amount 9000000 --reference {key}"
+            ))
+            .json(3);
+    }
+    let copy = start(&folder, &[ALICE, BOB], &format!("--group-key {BOB}"));
+    for (key, payer, _) in cases {
+        assert_eq!(copy.call(&format!("payments?reference={key}"), None).1["status"], "applied");
+        assert_eq!(copy.order("payments", key, payment(&folder, payer)).1["status"], "applied");
+    }
+}

@@ -11,7 +11,7 @@ mod error;
 mod owners;
 mod request;
 mod told;
-pub(crate) mod vetoes;
+mod vetoes;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
