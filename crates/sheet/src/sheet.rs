@@ -215,20 +215,23 @@ impl Header {
         // A text before the amount may have commas too. What then stands in its place is a whole number, or
         // is spaced unlike the address, or makes the row too long.
         let is_spaced = |it: usize| typed.contains(&format!("{}, ", cell(it)));
-        let is_odd = || {
-            are_digits(amount)
-                || (is_spaced(place - 1) && !is_spaced(to))
-                || cells.len() > self.names.len()
+        let is_misshapen = || {
+            (place > 0 && is_spaced(place - 1) && !is_spaced(to)) || cells.len() > self.names.len()
         };
         let is_text = |&it: &usize| {
             it != to && Some(it) != currency && !typed.contains(&format!("\"{}\"", cell(it)))
         };
-        let mut numbers = (place + 1..cells.len()).filter(|&it| could_be_amount(cell(it)));
+        // With two of those signs, no words around a later number make it a memo.
+        let is_split = || are_digits(amount) && is_misshapen();
+        let mut numbers = (place + 1..cells.len()).filter(|&it| {
+            could_be_amount(cell(it))
+                || (cell(it).contains(|it: char| it.is_ascii_digit()) && is_split())
+        });
         let other =
             numbers.find(|it| (0..place).filter(is_text).any(|text| can_shift(text, it - place)));
         if let Some(other) = other.map(cell) {
             ensure!(
-                !is_odd(),
+                !are_digits(amount) && !is_misshapen(),
                 "the amount could be {amount} or {other}; write it with a decimal point, and quote a cell that has a comma"
             );
         }
@@ -258,13 +261,16 @@ impl Header {
     }
 }
 
-/// As `950`, `$950`, `USD 950` and `950,00 zł` could, but not `rent 2027`.
+/// As `950`, `$950`, `USD 950` and `950.00 dollars` could, but not `rent 01.2027`.
 fn could_be_amount(cell: &str) -> bool {
     let number = cell.trim_matches(|it: char| !it.is_ascii_digit());
-    let rest = cell.replace(number, "").replace(' ', "");
+    let rest = cell.replace(number, "").replace(char::is_whitespace, "");
     let is_code = rest.parse::<Currency>().is_ok() && !respelling::is_label(&rest);
     let is_symbol = rest.chars().count() <= 3 && (rest.contains('$') || !rest.is_ascii());
-    (matches!(&*rest, "" | "+" | ".-") || is_code || is_symbol)
+    let prefix = cell.chars().take_while(|it| !it.is_ascii_digit());
+    let has_cents = number.rsplit_once(['.', ',']).is_some_and(|it| it.1.len() == 2)
+        && prefix.filter(|it| it.is_alphabetic()).count() <= 3;
+    (matches!(&*rest, "" | "+" | ".-") || has_cents || is_code || is_symbol)
         && Mark::Point.read(number).or_else(|| Mark::Comma.read(number)).is_some()
 }
 
