@@ -17,12 +17,16 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::LogRecord;
 
+use crate::ledger_clock::HARMLESS_LEAD;
 use crate::reads::Start;
 use crate::waits::POLL_INTERVAL;
 use crate::witnessed::{Debit, Witnessed};
 use crate::{
     Checkpoint, Client, Cursor, Cursors, OutboxError, OutboxStorage, ReadError, Resolution, Stretch,
 };
+
+/// How long a reading that is ahead serves. A claim outlasts the limit on deadlines by as much.
+const MAX_AGE_AHEAD: Duration = Duration::from_secs(30);
 
 /// Which reading of a wallet's debits will do.
 #[derive(Clone, Copy)]
@@ -34,10 +38,12 @@ pub enum Need {
 }
 
 impl Need {
-    /// Whether a reading will do that began then, and serves deadlines until then.
-    pub fn is_met_by(self, began: Instant, serves_until: Timestamp) -> bool {
+    /// Whether a reading will do that began then, serves deadlines until then, and may be [ahead](Reading::is_ahead).
+    pub fn is_met_by(self, began: Instant, serves_until: Timestamp, is_ahead: bool) -> bool {
         match self {
-            Self::Until(deadline) => deadline <= serves_until,
+            Self::Until(deadline) => {
+                deadline <= serves_until && (!is_ahead || began.elapsed() < MAX_AGE_AHEAD)
+            }
             Self::After(moment) => moment <= began,
         }
     }
@@ -65,6 +71,8 @@ pub struct Reading {
     pub through: Timestamp,
     /// The latest deadline that it serves.
     pub serves_until: Timestamp,
+    /// Whether the ledger was ahead of our clock. An accepted loss may then take the ledger's time back.
+    pub is_ahead: bool,
     /// One for each currency.
     pub counts: Vec<DebitCount>,
     cursors: Cursors,
@@ -242,8 +250,10 @@ impl Debits {
             // A new epoch may have another currency, or shorter claims.
             if self.client.network().committee().epoch() == committee.epoch() {
                 let serves_until = through + committee.parameters().claim_lifetime();
-                *payer.last_reading.lock() =
-                    Some(Reading { began, through, serves_until, counts, cursors }.into());
+                let is_ahead = through.since(SystemTime::now().into()) > HARMLESS_LEAD;
+                *payer.last_reading.lock() = Some(
+                    Reading { began, through, serves_until, is_ahead, counts, cursors }.into(),
+                );
                 return payer.reading_for(need).ok_or_else(too_early);
             }
         }
@@ -322,7 +332,10 @@ impl Debits {
 
 impl Payer {
     fn reading_for(&self, need: Need) -> Option<Arc<Reading>> {
-        self.last_reading.lock().clone().filter(|it| need.is_met_by(it.began, it.serves_until))
+        self.last_reading
+            .lock()
+            .clone()
+            .filter(|it| need.is_met_by(it.began, it.serves_until, it.is_ahead))
     }
 
     /// The newest block that is known to follow the cursor's. An old one is slow to ask about.
@@ -371,6 +384,15 @@ fn too_early() -> OutboxError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reading_that_was_ahead_of_our_clock_ages() {
+        let is_met = |age_s, is_ahead| {
+            let began = Instant::now() - Duration::from_secs(age_s);
+            Need::Until(Timestamp(1)).is_met_by(began, Timestamp(2), is_ahead)
+        };
+        assert_eq!([is_met(0, true), is_met(31, true), is_met(31, false)], [true, false, true]);
+    }
 
     #[test]
     fn a_ledger_whose_time_is_far_ahead_ages_no_payment() {

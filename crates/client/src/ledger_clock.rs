@@ -12,7 +12,7 @@ use crate::waits::{LEAST_GAP, REFRESH_INTERVAL};
 use crate::{Client, ReadError};
 
 /// The ledger may be this far ahead when every clock is as good as it needs to be.
-const HARMLESS_LEAD: Duration = Duration::from_secs(1);
+pub(crate) const HARMLESS_LEAD: Duration = Duration::from_secs(1);
 /// A deadline by our own clock is of no use if the ledger is this far ahead.
 const GRAVE_LEAD: Duration = Duration::from_secs(30);
 /// So a reading that fails is then repeated for this long, in which a network recovers (P6).

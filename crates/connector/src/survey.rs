@@ -44,6 +44,7 @@ struct Survey {
     /// The ledger's time up to which it has stored every debit.
     through: Timestamp,
     serves_until: Timestamp,
+    is_ahead: bool,
 }
 
 impl Surveyor {
@@ -113,7 +114,8 @@ impl Surveyor {
     }
 
     async fn meet(&self, need: Need) -> Result<Survey, OutboxError> {
-        let known = || self.last().filter(|it| need.is_met_by(it.began, it.serves_until));
+        let known =
+            || self.last().filter(|it| need.is_met_by(it.began, it.serves_until, it.is_ahead));
         if let Some(survey) = known() {
             return Ok(survey);
         }
@@ -138,9 +140,15 @@ impl Surveyor {
         let (readings, links) = self.read_all().await?;
         let through = readings.iter().map(|it| it.through).min().unwrap_or_default();
         let serves_until = readings.iter().map(|it| it.serves_until).min().unwrap_or_default();
+        let is_ahead = readings.iter().any(|it| it.is_ahead);
         let is_stored =
             debits::note_survey(&self.orders.store, self.name, through, &readings).await;
-        let survey = is_stored.map_err(failure)?.then_some(Survey { began, through, serves_until });
+        let survey = is_stored.map_err(failure)?.then_some(Survey {
+            began,
+            through,
+            serves_until,
+            is_ahead,
+        });
         survey.inspect(|_| *self.last_links() = links.into()).ok_or(ReadError::Unconfirmed.into())
     }
 

@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 import urllib3
@@ -612,6 +613,23 @@ def test_an_outbox_that_runs_through_a_loss_does_not_count_the_undone_receipts(s
         assert outbox.submit(order("NEW"), None) == paid
         again = outbox.submit(order("UNDONE"), lambda it: it.signed_by(bob))
         assert again.applied and again.timestamp_us > paid.timestamp_us
+
+
+def test_a_reading_that_was_ahead_of_our_clock_ages(localnet, monkeypatch):
+    def pay(name):
+        order = replace(client.order(bob, bob.address, "USD", 5), reference=name)
+        return outbox.submit(order, lambda it: it.signed_by(bob))
+
+    clock = SimpleNamespace(**vars(time) | {"time": lambda: time.time() - 3600})
+    monkeypatch.setattr("tidewater._debits.time", clock)
+    client, bob = localnet.client(), localnet.wallet("bob")
+    outbox = Outbox(client, localnet.folder / "outbox")
+    pay(reference("FIRST"))
+    # It stands for one whose claim has ended early, since a loss took the time back.
+    plain = client.order(bob, bob.address, "USD", 5)
+    paid = client.submit(plain.signed_by(bob))
+    clock.monotonic = lambda: time.monotonic() + 30
+    assert pay(plain.reference).position == paid.position
 
 
 def accept_loss(localnet):

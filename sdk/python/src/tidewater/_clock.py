@@ -9,7 +9,7 @@ from contextlib import suppress
 from .errors import TidewaterError
 
 # The ledger may be this far ahead when every clock is as good as it needs to be.
-_HARMLESS_LEAD_S = 1
+HARMLESS_LEAD_S = 1
 # So a liar's hints cost no more than one read in this time.
 _LEAST_GAP_S = 2
 # A deadline by our own clock is of no use if the ledger is this far ahead.
@@ -48,7 +48,7 @@ class LedgerClock:
         signed payment alive.
         """
         with self._lock:
-            if self._hinted_lead_s > _HARMLESS_LEAD_S and time.monotonic() >= self._next_read_at:
+            if self._hinted_lead_s > HARMLESS_LEAD_S and time.monotonic() >= self._next_read_at:
                 self._read(read_signed_s)
                 self._hinted_lead_s, self._next_read_at = 0.0, time.monotonic() + _LEAST_GAP_S
         return self.estimate_s(_MOST_GUESSED_S)

@@ -20,6 +20,7 @@ from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from ._clock import HARMLESS_LEAD_S
 from ._codec import Reader, sequence, uint
 from ._finality import debited_accounts
 from ._history import History
@@ -112,6 +113,8 @@ class Debits:
         self._witnessed: dict[tuple[str, int, int, int], bytes | None] = {}
         self._is_loaded = False
         self._met = Need(deadline_us=-1)
+        # The monotonic time from which the last reading serves no deadline.
+        self._stale_at = math.inf
         self._failed_at, self._failure = -math.inf, ""
 
     def witness(self, record: Record) -> None:
@@ -127,6 +130,8 @@ class Debits:
                 self._catch_up()
 
     def has_read(self, need: Need) -> bool:
+        if need.deadline_us and time.monotonic() >= self._stale_at:
+            return False
         return need.deadline_us <= self._met.deadline_us and need.after <= self._met.after
 
     def fetch(self, reference: bytes, need: Need, patience_s: float) -> Record | None:
@@ -171,7 +176,7 @@ class Debits:
         except Unavailable as error:
             self._failed_at, self._failure = time.monotonic(), str(error)
             raise
-        if need.deadline_us > self._met.deadline_us:
+        if not self.has_read(need):
             raise Unavailable("the deadline is too far ahead of the ledger's time")
 
     def _catch_up(self) -> None:
@@ -198,6 +203,9 @@ class Debits:
         if self._line_count > _MAX_LINES:
             self._forget_before(self._oldest_needed_us(oldest_us))
         self._met = Need(oldest_us + lifetime_us, began)
+        # An accepted loss may take back a time that is ahead of the clocks.
+        is_ahead = oldest_us / 1e6 > time.time() + HARMLESS_LEAD_S
+        self._stale_at = began + _CLAIM_MARGIN_S if is_ahead else math.inf
 
     def _oldest_needed_us(self, ledger_time_us: int) -> int:
         """Wrong clocks can leave the ledger's time far ahead, and no payment must age by that."""

@@ -31,7 +31,7 @@ public final class Client implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool(Client::daemon);
   private final Map<Party, Wallet> payers = new ConcurrentHashMap<>();
   private final Epochs epochs;
-  private final InstantSource clock;
+  final InstantSource clock;
   private final Roster roster;
   final Reads reads;
   final Lifetimes lifetimes = new Lifetimes();

@@ -62,6 +62,8 @@ final class Debits {
   private boolean isLoaded;
   /** The most that the last reading serves, or null. */
   private volatile Need met;
+  /** Whether the ledger was ahead of our clock then. An accepted loss may take such a time back. */
+  private volatile boolean wasAhead;
   private long failedNanos = System.nanoTime();
   private String failure;
 
@@ -158,7 +160,9 @@ final class Debits {
     Need last = met;
     return last != null
         && !need.deadline.isAfter(last.deadline)
-        && (need.afterNanos == null || last.afterNanos - need.afterNanos > 0);
+        && (need.afterNanos == null
+            ? !wasAhead || System.nanoTime() - last.afterNanos < CLAIM_MARGIN.toNanos()
+            : last.afterNanos - need.afterNanos > 0);
   }
 
   /** Notes the transfer if it becomes a debit, so that no reading has to fetch it. */
@@ -278,6 +282,7 @@ final class Debits {
       forgetBefore(oldestNeeded(oldest));
     }
     met = new Need(oldest.plus(committee.maxDeadlineAhead()).plus(CLAIM_MARGIN), beganNanos);
+    wasAhead = oldest.isAfter(client.clock.instant().plus(LedgerClock.HARMLESS_LEAD));
     return true;
   }
 

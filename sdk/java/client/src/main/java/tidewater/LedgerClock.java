@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /** The time by which deadlines are chosen: ours, or the ledger's if that is ahead (K7). */
 final class LedgerClock {
   /** The ledger may be this far ahead when every clock is as good as it needs to be. */
-  private static final Duration HARMLESS_LEAD = Duration.ofSeconds(1);
+  static final Duration HARMLESS_LEAD = Duration.ofSeconds(1);
   /** So a liar's hints cost no more than one read in this time. */
   private static final Duration LEAST_GAP = Duration.ofSeconds(2);
   /** A deadline by our own clock is of no use if the ledger is this far ahead. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -40,6 +41,19 @@ class RepeatsTest extends NetworkTest {
         network.client(liar.url()).lookup(paid.id()).ifPresent(it -> assertEquals(paid.bytes(), it.transfer().bytes()));
       }
     }
+  }
+
+  /** The plain payment stands for one whose claim has ended early, since a loss took the time back. */
+  @Test
+  void aReadingThatWasAheadOfOurClockAges() throws Exception {
+    Client slow = network.client(() -> Instant.now().minusSeconds(20));
+    var outbox = new Outbox(slow, folder.resolve("outbox"));
+    outbox.submit(slow.order(alice, bob.address(), cents(1)), it -> it.signedBy(alice.signer()));
+    Order plain = client.order(alice, bob.address(), cents(1));
+    Receipt paid = client.submit(plain.signedBy(alice.signer()));
+    Thread.sleep(30_000);
+    Order repeat = slow.order(alice, bob.address(), cents(1)).withReference(plain.reference());
+    assertEquals(paid.position(), outbox.submit(repeat, it -> it.signedBy(alice.signer())).position());
   }
 
   /** A liar could make up a count of debits with it, in the place of a payment. */
