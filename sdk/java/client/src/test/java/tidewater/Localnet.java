@@ -7,6 +7,7 @@ import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -21,13 +22,34 @@ public final class Localnet implements AutoCloseable {
   public final Genesis genesis;
   private final Path folder;
   private final DatagramSocket claim = claimPorts();
-  private final Process process;
+  private Process process;
   private final List<ProcessHandle> validators = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
   private int amendments;
 
   public Localnet(Path folder, String... options) throws IOException {
     this.folder = folder;
+    start(options);
+    genesis = Genesis.load(folder.resolve("localnet/genesis.json"));
+  }
+
+  /** Undoes all that has been paid. */
+  public void acceptLoss() throws IOException, InterruptedException {
+    validators.forEach(ProcessHandle::destroyForcibly);
+    validators.clear();
+    process.destroy();
+    process.waitFor();
+    String hash = Json.MAPPER.readTree(run("--json", "genesis", "check", "localnet/genesis.json")).get("hash").asText();
+    for (int index = 0; index < genesis.endpoints().size(); index++) {
+      String validator = "localnet/validator-" + index;
+      Files.move(folder.resolve(validator + "/data"), folder.resolve("lost-" + index));
+      run("signer", "give-up-mark", "--dir", "localnet/signer-" + index);
+      run("accept-loss", "--config", validator + "/node.toml", "--newest-handover", hash);
+    }
+    start();
+  }
+
+  private void start(String... options) throws IOException {
     String port = "--first-port=" + claim.getLocalPort();
     ProcessBuilder command = tidewater("--json", "localnet", port);
     command.command().addAll(List.of(options));
@@ -36,7 +58,6 @@ public final class Localnet implements AutoCloseable {
     for (var validator : welcome.get("validators")) {
       validators.add(ProcessHandle.of(validator.get("process").asLong()).orElseThrow());
     }
-    genesis = Genesis.load(folder.resolve("localnet/genesis.json"));
   }
 
   /** Keeps other tests off 16 TCP ports by holding the first for UDP, as the Rust tests do. */

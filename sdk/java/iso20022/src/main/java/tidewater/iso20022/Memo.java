@@ -58,10 +58,22 @@ final class Memo {
     return copy.ids().after(hashes(it.normalized(), folded.toList()));
   }
 
-  /** The memo without ids, which names a note of its rejection. */
+  /** The memo without ids, as earlier releases made it. */
   Bytes of(Instruction it) {
     Instruction usual = it.normalized();
     return hashes(usual, usual.termsAndPurpose());
+  }
+
+  /** Names the note of a rejection. It is the same for every spelling, and for every name of the bank. */
+  static Bytes nameOf(Bytes memo) {
+    if (memo.size() != FULL_BYTES) {
+      return memo;
+    }
+    byte[] tags = Arrays.copyOfRange(memo.toArray(), HASH_BYTES, HASH_BYTES + MOST_TAGS * TAG_BYTES);
+    for (int place : List.of(BIC_PLACE, INSTRUCTED_PLACE)) {
+      Arrays.fill(tags, place * TAG_BYTES, (place + 1) * TAG_BYTES, (byte) 0);
+    }
+    return Bytes.of(tags);
   }
 
   /** Those without ids that a stored order or rejection may have: some kept the message's spelling. */

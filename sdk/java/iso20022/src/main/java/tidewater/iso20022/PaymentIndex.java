@@ -36,6 +36,8 @@ import tidewater.Transfer;
  */
 final class PaymentIndex implements Closeable {
   private static final String READ = "read";
+  /** Stands for the mark of a debit that the ledger no longer has. */
+  private static final String UNDONE = "undone";
   private static final String START = Instant.EPOCH.toString();
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -96,6 +98,7 @@ final class PaymentIndex implements Closeable {
   private final Map<String, String> cursors = new HashMap<>();
   private String unfinished = "";
   private Reader reader;
+  private Runnable afterLoss;
   /** When the last reading that succeeded began. */
   private long lastBeganNanos = System.nanoTime();
 
@@ -111,8 +114,9 @@ final class PaymentIndex implements Closeable {
     append(entry.line());
   }
 
-  /** Gives the reader all that the file and the ledger have. */
-  void open(Reader reader) throws IOException, InterruptedException {
+  /** Gives the reader all that the file and the ledger have, and tells where debits before may be undone. */
+  void open(Reader reader, Runnable afterLoss) throws IOException, InterruptedException {
+    this.afterLoss = afterLoss;
     this.reader = reader;
     catchUp();
   }
@@ -182,6 +186,7 @@ final class PaymentIndex implements Closeable {
     List<Debit> debits = client.searchDebits(wallet, currency.code(), since, it -> Debit.of(it, currency, isOwn));
     int known = debits.stream().map(Debit::mark).toList().indexOf(cursor) + 1;
     if (known == 0 && !cursor.equals(START)) {
+      append(String.join(" ", READ, account(wallet, currency), UNDONE, START));
       catchUp(wallet, currency, START);
     } else if (known < debits.size()) {
       if (known == 0) {
@@ -207,6 +212,9 @@ final class PaymentIndex implements Closeable {
       reader.accept(entry, isDebit ? OptionalLong.of(Long.parseLong(words[4])) : OptionalLong.empty());
     } else if (words[3].equals(START) || words[2].equals(cursors.get(words[1]))) {
       cursors.put(words[1], words[3]);
+      if (words[2].equals(UNDONE)) {
+        afterLoss.run();
+      }
     }
   }
 

@@ -96,7 +96,8 @@ final class Payments {
   private Settlement pay(Copy copy, Conditions conditions, Outbox.Group group)
       throws NoReceiptException, IOException, InterruptedException {
     Instruction it = copy.instruction().orElseThrow();
-    boolean wasRejected = bank.rejections().holdsAny(bank.memos().allOf(it));
+    boolean wasRejected =
+        bank.rejections().holds(Memo.nameOf(bank.memos().of(copy))) || bank.rejections().holdsAny(bank.memos().allOf(it));
     if (clocks.havePassed(conditions.latest())) {
       return () -> verdicts.reject(copy, Refusal.TOO_LATE);
     }

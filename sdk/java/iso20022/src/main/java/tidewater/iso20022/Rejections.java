@@ -18,10 +18,17 @@ import tidewater.Bytes;
  */
 record Rejections(Path folder, Bytes network) {
   /** A note that cannot be seen is an error, since either guess would be final. */
+  boolean holds(Bytes memo) throws IOException {
+    if (Files.notExists(path(memo))) {
+      return false;
+    }
+    Files.size(path(memo));
+    return true;
+  }
+
   boolean holdsAny(List<Bytes> memos) throws IOException {
     for (Bytes memo : memos) {
-      if (!Files.notExists(path(memo))) {
-        Files.size(path(memo));
+      if (holds(memo)) {
         return true;
       }
     }

@@ -142,6 +142,9 @@ final class Returns {
     BigInteger left = last(original).amount().minorUnits();
     String name = name(first(original).from(), original.reference(), amount.currency());
     List<Bytes> idHashes = it.idHashes(credit);
+    Bytes note = Bytes.fromText(
+        String.join(" ", name, first(original).amount().minorUnits().toString(), amount.minorUnits().toString(), Spelling.plain(it.id())))
+        .sha256();
     for (Proof earlier : returned.getOrDefault(name, List.of())) {
       Amount paid = first(earlier.order()).amount();
       if (earlier.receipt().position() < credit.receipt().position()) {
@@ -153,6 +156,7 @@ final class Returns {
       } else {
         checkIsMeant(it, original);
         var refusal = new Refusal("AM05", "this RtrId has returned another amount of the payment");
+        bank.rejections().add(note);
         return Settlement.ended(Status.rejected(earlier, refusal));
       }
     }
@@ -165,8 +169,10 @@ final class Returns {
           !credits.sharesItsReference(original) || amount.minorUnits().compareTo(last(original).amount().minorUnits()) > 0,
           "several payments have this id, and their returns cannot be told apart; make this one by hand");
       String rest = client.currency(amount.currency()).decimal(left).toPlainString() + " " + amount.currency();
+      bank.rejections().add(note);
       return Settlement.ended(Status.rejected(credit, new Refusal("AM09", "only " + rest + " is left to return")));
     }
+    check(!bank.rejections().holds(note), "it was rejected before the members accepted a loss; to pay it, give it a new RtrId");
     var numbers = IntStream.iterate(0, number -> number + 1).mapToObj(number -> "return " + number + " of " + name);
     Reference next = numbers.map(Reference::of).filter(Predicate.not(usedUp::contains)).findFirst().orElseThrow();
     Settlement payment = pay(it, credit, next, conditions);

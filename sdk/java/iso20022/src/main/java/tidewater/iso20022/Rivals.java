@@ -83,6 +83,11 @@ final class Rivals {
     }
   }
 
+  /** An accepted loss has undone some debits, and their positions are used again. */
+  void forgetEndings() {
+    ended.clear();
+  }
+
   /** Why no order with this deadline may be signed for a sound transaction. One failure stands for a whole run. */
   synchronized Optional<String> objectionTo(Copy copy, Instant deadline) throws IOException, InterruptedException {
     try {

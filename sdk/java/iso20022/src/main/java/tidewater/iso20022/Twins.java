@@ -46,7 +46,7 @@ final class Twins {
     this.index = index;
     transactions.stream().flatMap(Twins::keysOfTwins).forEach(key -> wanted.set(bitOf(key)));
     this.rivals = new Rivals(bank, index, transactions);
-    index.open(this::keep);
+    index.open(this::keep, rivals::forgetEndings);
   }
 
   /** Learns what other runs have announced or paid meanwhile. */
@@ -104,7 +104,7 @@ final class Twins {
     }
   }
 
-  private Optional<String> objectionTo(Copy copy, List<Entry> candidates) throws InterruptedException {
+  private Optional<String> objectionTo(Copy copy, List<Entry> candidates) throws IOException, InterruptedException {
     for (Entry it : candidates) {
       var id = new TransferId(Bytes.fromHex(it.id()), Optional.of(bank.rejections().network()));
       Optional<String> doubt = doubt(copy, it, id);
@@ -142,7 +142,7 @@ final class Twins {
   }
 
   /** A rejected twin holds back only a sound transaction without a new id, which is the way to pay it after all. */
-  private boolean isInTheWay(Copy copy, Entry twin, TransferId id) throws InterruptedException {
+  private boolean isInTheWay(Copy copy, Entry twin, TransferId id) throws IOException, InterruptedException {
     boolean hadNoTxId = Ids.in(twin.memo()).filter(it -> !it.hasTransaction()).isPresent();
     boolean hasNewId =
         copy.transaction().has("PmtId/UETR") || (copy.ids().hasTransaction() && hadNoTxId);
@@ -152,7 +152,8 @@ final class Twins {
       boolean mayBePaid = !twin.sum().equals(Entry.VETO) && ended.stream().allMatch(it -> it.receipt().isApplied());
       return mayBePaid || (heedsRejections && ended.stream().allMatch(it -> Proof.of(bank.client(), it).isPresent()));
     } catch (NoReceiptException.Expired neverTookEffect) {
-      return false;
+      // An accepted loss may have undone its rejection.
+      return heedsRejections && !twin.reference().equals(copy.reference()) && bank.rejections().holds(Memo.nameOf(twin.memo()));
     }
   }
 

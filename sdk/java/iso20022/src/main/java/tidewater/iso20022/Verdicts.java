@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tidewater.Address;
 import tidewater.Bytes;
 import tidewater.Client;
@@ -171,8 +172,12 @@ final class Verdicts {
   }
 
   private Status rejected(Copy copy, Proof proof, Refusal refusal) throws IOException {
-    if (copy.instruction().isPresent()) {
-      bank.rejections().add(bank.memos().of(copy.instruction().get()));
+    Optional<Bytes> stopped =
+        Veto.of(proof.order()).map(Veto::terms)
+            .or(() -> Optional.of(proof.order().memo()).filter(it -> !proof.receipt().isApplied() && Memo.showsASalt(proof.order())));
+    var memos = Stream.concat(copy.instruction().map(it -> bank.memos().of(copy)).stream(), stopped.stream());
+    for (Bytes name : memos.map(Memo::nameOf).distinct().toList()) {
+      bank.rejections().add(name);
     }
     return Status.rejected(proof, refusal);
   }

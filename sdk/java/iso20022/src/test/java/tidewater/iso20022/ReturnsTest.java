@@ -77,6 +77,16 @@ class ReturnsTest extends GatewayFixture {
   }
 
   @Test
+  void aRejectedReturnIsNotPaidOnceALossHasMadeRoom() throws Exception {
+    pay(alice, bob, cents(100_00));
+    assertEquals(List.of("ACSC NARR", "RJCT AM09"), run(BOBS, returns("a 60", "b 70").replace("MXN", "USD")));
+    network.acceptLoss();
+    client = network.client();
+    pay(alice, bob, cents(100_00));
+    assertEquals(List.of("PDNG NARR", "ACSC NARR"), run(BOBS, returns("b 70", "a 60").replace("MXN", "USD")));
+  }
+
+  @Test
   void copiesWithOutboxesOfTheirOwnKeepToOneCap() throws Exception {
     pay(alice, bob, cents(10_00));
     var copies = new ArrayList<Callable<List<String>>>();

@@ -1,0 +1,58 @@
+package tidewater.iso20022;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The members accept the loss of all that a gateway has done. */
+class LossesTest extends GatewayFixture {
+  private static final String BOTH_IDS = "<TxId>1</TxId><UETR>" + UETR + "</UETR>";
+
+  /** It also waits until the orders from before have expired. */
+  private void acceptLoss(int lifeSeconds) throws Exception {
+    Instant expired = client.now().plusSeconds(lifeSeconds);
+    network.acceptLoss();
+    client = network.client();
+    while (client.balance(alice.address(), "USD").time().isBefore(expired)) {
+      Thread.sleep(500);
+    }
+  }
+
+  @Test
+  void aRejectionOutlastsItInAnySpellingAndWithoutItsUetr() throws Exception {
+    String named = withIds("A", "<TxId>2</TxId>");
+    var unlisted = List.of(named.replace(BIC, "NOBANKXX"), withIds("B", BOTH_IDS).replace(BIC, "NOBANKXX"));
+    assertEquals(List.of("RJCT NARR", "RJCT NARR"), run("17.05", unlisted));
+    acceptLoss(30);
+    // That spares the wait for the end of the announcement.
+    try (var files = Files.newDirectoryStream(folder.resolve("localnet/outbox"), "*.index")) {
+      Path index = files.iterator().next();
+      Files.write(index, Files.readAllLines(index).stream().filter(it -> !it.contains("announcement")).toList());
+    }
+    var repeats = List.of(unlisted.get(0).replace("<Nm>", "<Nm> ").replace("Alice", "ALICE"), unlisted.get(1).replace(BOTH_IDS, "<TxId>1</TxId>"));
+    assertEquals(List.of("RJCT NARR", "PDNG NARR"), run("17.05\nbank.NOBANKXX = localnet/wallets/maria.key", repeats));
+  }
+
+  @Test
+  void anUndonePaymentEndsNoAnnouncementOfARival() throws Exception {
+    var lost = new ArrayList<String>();
+    while (lost.size() < 30) {
+      lost.add(inDollars());
+    }
+    var full = List.of(withIds("A", BOTH_IDS));
+    for (List<String> transactions : List.of(lost, full, List.of(inDollars()))) {
+      run("17.05", transactions);
+    }
+    acceptLoss(15);
+    var bare = List.of(withIds("A", "<TxId>1</TxId>"));
+    Runnable repeat = () -> assertDoesNotThrow(() -> run("17.05", bare));
+    assertEquals(List.of("ACSC"), settleAfter(repeat, "17.05\noutbox = rival\nprovider.quote_seconds = 55", full));
+    assertEquals(25_00, dollars());
+  }
+}
