@@ -91,7 +91,19 @@ final class Credits {
     check(!found.isEmpty() || it.hasUetr(), "no payment is known by this id in " + searched + "; give its OrgnlUETR");
     check(!found.isEmpty(), "no bank in the settings has paid this in " + searched);
     check(found.size() == 1, several(it));
+    check(hasOnePayer(found.get(0).transfer().order()), "its legs do not show who is to get what; return it by hand");
     return Proof.of(bank.client(), found.get(0)).orElseThrow();
+  }
+
+  /** Whether its first leg is its payer's, and its last is all that we got for that: directly, or through one other. */
+  private static boolean hasOnePayer(Order order) {
+    List<Leg> legs = order.action().legs();
+    Leg first = first(order);
+    boolean isDirect =
+        legs.stream().allMatch(it -> it.from().equals(first.from()) && it.amount().currency().equals(first.amount().currency()));
+    return order.signers().get(0).wallet().equals(first.from())
+        && (isDirect || (legs.size() == 2 && first.to().equals(last(order).from())))
+        && legs.stream().filter(it -> it.to().equals(last(order).to())).count() == 1;
   }
 
   /** Throws IllegalArgumentException if it may as well mean a payment whose ids are not known. */

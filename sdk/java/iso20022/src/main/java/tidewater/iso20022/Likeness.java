@@ -5,8 +5,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tidewater.Action;
 import tidewater.Address;
 import tidewater.Bytes;
+import tidewater.Leg;
 import tidewater.Order;
 
 /** Tells whether an order is a transaction's own, is another payment, or cannot be told from it. */
@@ -33,9 +35,13 @@ record Likeness(Bank bank) {
   /** Why a payment that is not known as the transaction's own may be that all the same. */
   Optional<String> doubt(Copy copy, Order paid) throws InterruptedException {
     if (!Memo.showsASalt(paid)) {
-      Money sum = Money.of(bank.client(), paid.action().legs().get(0).amount());
-      return Optional.of("this UETR has paid this amount, with a memo that does not tell for whom")
-          .filter(it -> Instruction.sumOf(copy.transaction()).equals(sum.toString()));
+      List<Leg> legs = paid.action().legs();
+      // A hold may be settled for less, and several legs of one sender may add up.
+      boolean mayFit = !(paid.action() instanceof Action.Pay) || legs.stream().map(Leg::from).distinct().count() < legs.size();
+      for (Leg leg : legs) {
+        mayFit |= Instruction.sumOf(copy.transaction()).equals(Money.of(bank.client(), leg.amount()).toString());
+      }
+      return mayFit ? Optional.of("this UETR may have paid this amount, with a memo that does not tell for whom") : Optional.empty();
     } else if (!bank.memos().hasMade(paid)) {
       return Optional.of("this UETR was paid with another salt; put that back in the settings");
     }
