@@ -512,6 +512,8 @@ def test_a_rejection_that_a_loss_has_undone_is_not_paid(start):
     def after(payer):
         fund(localnet, payer.key)
         assert [payer.pay("R", TOO_MUCH), payer.pay("R")] == ["referenceinuse"] * 2
+        assert payer.pay("R", TOO_MUCH, outbox=f"{payer.sdk}-rival") == "applied"
+        assert (payer.pay("R", TOO_MUCH), payer.paid("R")) == ("applied", 1)
 
     with start() as localnet:
         for_each_sdk(localnet, before)

@@ -59,6 +59,17 @@ impl<'a> Request<'a> {
 
     /// The reference's outcome, or else an order that is stored and safe to sign.
     pub async fn take_up(&mut self) -> Result<Stored, OutboxError> {
+        let stored = self.find_or_file().await;
+        // An outbox that never heard of the rejection may have paid the reference since.
+        if let Err(OutboxError::Undone(_)) = stored
+            && let Some(found) = Box::pin(self.find_outcome(Need::After(Instant::now()))).await?
+        {
+            return self.if_same(found);
+        }
+        stored
+    }
+
+    async fn find_or_file(&mut self) -> Result<Stored, OutboxError> {
         let began = Instant::now();
         loop {
             if let Some(paid) = Box::pin(self.read_ahead()).await? {

@@ -88,6 +88,9 @@ class Request:
             try:
                 held = Held(held.transfer, self._client.resolve(held.transfer.id))
             except Expired:
+                # An outbox that never heard of the rejection may have paid the reference since.
+                if found := self._find_outcome(Need(after=time.monotonic())):
+                    return self._if_same(found)
                 why = "it was rejected before the members accepted a loss; use a new reference"
                 raise ReferenceInUse(held.transfer.id, why) from None
         if not held.receipt:

@@ -113,7 +113,8 @@ final class OutboxRequest {
       String why = "it was rejected before the members accepted a loss; use a new reference";
       Optional<Receipt> receipt = outcomeOf(filed.transfer);
       if (receipt.isEmpty()) {
-        throw new NoReceiptException.ReferenceInUse(filed.transfer.id(), why);
+        // An outbox that never heard of the rejection may have paid the reference since.
+        return start(findOutcome(Need.now()).orElseThrow(() -> new NoReceiptException.ReferenceInUse(filed.transfer.id(), why)));
       }
       return start(new Held(filed.transfer, receipt, false));
     }
