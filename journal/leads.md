@@ -4,4 +4,4 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 ## Not tried since the fixes
 
-A liar that signs, or validators with wrong clocks, against the new outboxes. A loss that undoes a veto. A real S3 service.
+A liar that signs, or validators with wrong clocks, against the new outboxes. A real S3 service.

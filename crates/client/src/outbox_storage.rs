@@ -93,13 +93,18 @@ pub trait OutboxStorage: Send + Sync {
         one == other
     }
 
-    /// The wallet's [early](Filed::is_early) orders that may have been rejected.
-    async fn early_orders(&self, _wallet: WalletId) -> Result<Vec<Transfer>, OutboxError> {
+    /// The wallet's [early](Filed::is_early) orders that may have been rejected, unless they are noted as kept
+    /// in the epoch with this name. An empty name stands for any.
+    async fn early_orders(
+        &self,
+        _wallet: WalletId,
+        _epoch: &str,
+    ) -> Result<Vec<Transfer>, OutboxError> {
         Ok(Vec::new())
     }
 
-    /// The ledger now keeps all their rejections, so they need not be given again.
-    async fn note_early_orders_kept(&self, _wallet: WalletId) {}
+    /// The ledger now keeps all their rejections, until an accepted loss ends this epoch.
+    async fn note_early_orders_kept(&self, _wallet: WalletId, _epoch: &str) {}
 
     /// Shows a debit that is about to be added. Where wallets share references, one that has paid must count
     /// before a rejection, and any before a [veto](crate::Outbox::is_veto).
@@ -174,11 +179,18 @@ impl OutboxStorage for Folder {
         self.on_disk(wallet, &reference.to_string(), work).await
     }
 
-    async fn early_orders(&self, wallet: WalletId) -> Result<Vec<Transfer>, OutboxError> {
+    async fn early_orders(
+        &self,
+        wallet: WalletId,
+        epoch: &str,
+    ) -> Result<Vec<Transfer>, OutboxError> {
+        let epoch = epoch.to_owned();
         let (folder, prefix) = (self.path.clone(), format!("{}-{wallet}-", self.network));
         let work = move |kept: &Path| {
             let mut orders = Vec::new();
-            if kept.try_exists()? || !folder.try_exists()? {
+            if fs::read_to_string(kept).is_ok_and(|it| it.contains(&epoch))
+                || !folder.try_exists()?
+            {
                 return Ok(orders);
             }
             for entry in fs::read_dir(&folder)? {
@@ -196,13 +208,9 @@ impl OutboxStorage for Folder {
     }
 
     /// The file only spares the next process a search.
-    async fn note_early_orders_kept(&self, wallet: WalletId) {
-        let text = "The ledger keeps all of this wallet's rejections.\n";
-        _ = self
-            .on_disk(wallet, KEPT, move |path| {
-                fs::File::create_new(path)?.write_all(text.as_bytes())
-            })
-            .await;
+    async fn note_early_orders_kept(&self, wallet: WalletId, epoch: &str) {
+        let text = format!("The ledger keeps all of this wallet's rejections.\n{epoch}\n");
+        _ = self.on_disk(wallet, KEPT, move |path| fs::write(path, text)).await;
     }
 
     /// Those in the database of `pay-file`.

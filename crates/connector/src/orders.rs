@@ -163,7 +163,7 @@ impl OutboxStorage for Orders {
         self.latest(reference).await
     }
 
-    async fn early_orders(&self, _: WalletId) -> Result<Vec<Transfer>, OutboxError> {
+    async fn early_orders(&self, _: WalletId, _: &str) -> Result<Vec<Transfer>, OutboxError> {
         let select = query(
             "SELECT transfer FROM orders WHERE format IS NULL \
              AND NOT EXISTS (SELECT 1 FROM applied WHERE id = orders.id) \

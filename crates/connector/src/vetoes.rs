@@ -8,7 +8,7 @@ use tidewater_protocol::{Signatory, Transfer};
 
 use crate::Payer;
 
-/// The pause between two looks at the protocol's version.
+/// The pause between two looks at the epoch.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after a failure. Each try searches all orders.
 const RETRY_INTERVAL: Duration = Duration::from_mins(10);
@@ -35,13 +35,16 @@ impl Payer {
         is_done
     }
 
-    /// The same, as soon as the network has protocol version 6, and until it succeeds.
+    /// The same in each epoch, until it succeeds. One may bring protocol version 6, or follow a loss of the vetoes.
     pub async fn keep_early_rejections_when_possible(self: Arc<Self>) {
-        while !self.client.network().committee().configuration().keeps_rejections() {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        while !self.keep_early_rejections().await {
-            tokio::time::sleep(RETRY_INTERVAL).await;
+        loop {
+            let epoch = self.outbox.epoch_name();
+            while !self.keep_early_rejections().await {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            while self.outbox.epoch_name() == epoch {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import sqlite3
@@ -99,13 +100,18 @@ def test_a_rejection_outlasts_its_outbox(localnet):
 
 
 @pytest.fixture
-def version_5(start, tmp_path):
+def start_in_version_5(start, tmp_path):
     with start():
         genesis = json.loads((tmp_path / "localnet/genesis.json").read_text())
     (tmp_path / "localnet/genesis.json").write_text(json.dumps(genesis | {"version": 5}))
     for name in "data", "archive":
         shutil.rmtree(tmp_path / "localnet/validator-0" / name)
-    with start() as localnet:
+    return start
+
+
+@pytest.fixture
+def version_5(start_in_version_5):
+    with start_in_version_5() as localnet:
         yield localnet
 
 
@@ -617,6 +623,24 @@ def test_an_outbox_that_runs_through_a_loss_does_not_count_the_undone_receipts(s
         assert again.applied and again.timestamp_us > paid.timestamp_us
 
 
+def test_a_veto_that_a_loss_has_undone_is_made_again(start_in_version_5):
+    with start_in_version_5() as localnet:
+        payer = Payer(localnet, "command", "alice")
+        early = file_early(payer, "R", TOO_MUCH, 50).signed_by(payer.wallet)
+        assert not localnet.client().submit(early).applied
+        fund(localnet, payer.key)
+        amend(localnet, "raise", "--raise-version", "6")
+    with start_in_version_5() as localnet:
+        handover = re.search("handover.*?([0-9a-f]{64})", localnet.run("governance", "status"))[1]
+        assert payer.pay("LOST") == "applied"
+        os.kill(localnet.processes[0], signal.SIGKILL)
+    accept_loss(localnet, handover)
+    with start_in_version_5():
+        assert payer.pay("NEXT") == "applied"
+        payer.lose_outbox()
+        assert payer.pay("R", TOO_MUCH) == "rejected"
+
+
 def test_a_reading_that_was_ahead_of_our_clock_ages(localnet, monkeypatch):
     def pay(name):
         order = replace(client.order(bob, bob.address, "USD", 5), reference=name)
@@ -634,9 +658,9 @@ def test_a_reading_that_was_ahead_of_our_clock_ages(localnet, monkeypatch):
     assert pay(plain.reference).position == paid.position
 
 
-def accept_loss(localnet):
+def accept_loss(localnet, handover=None):
     shutil.rmtree(localnet.folder / "localnet/validator-0/data")
     localnet.run("signer", "give-up-mark", "--dir", "localnet/signer-0")
     checked = json.loads(localnet.run("--json", "genesis", "check", "localnet/genesis.json"))
     config = "--config=localnet/validator-0/node.toml"
-    localnet.run("accept-loss", config, "--newest-handover", checked["hash"])
+    localnet.run("accept-loss", config, "--newest-handover", handover or checked["hash"])

@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{
-    Action, HoldTerms, Leg, Order, Outcome, Reference, Rejection, Signatory, Transfer, WalletId,
+    Action, Digest, HoldTerms, Leg, Order, Outcome, Reference, Rejection, Signatory, Transfer,
+    WalletId, codec,
 };
 
 use super::owners::{debited_by, is_owner};
@@ -46,14 +47,21 @@ impl Outbox {
             return Ok(());
         };
         let need = Need::After(Instant::now());
+        // With a horizon it could make no veto again.
+        let epoch = if self.debits.has_horizon() { String::new() } else { self.epoch_name() };
         for storage in [&self.storage].into_iter().chain(&self.heeded) {
-            let mut orders = storage.early_orders(wallet).await?;
+            let mut orders = storage.early_orders(wallet, &epoch).await?;
             orders.retain(|it| is_owner(wallet, it) && debited_by(it).any(|it| it == wallet));
             let keep = |order| self.keep(order, need, signers, others, &sign);
             stream::iter(orders).map(Ok).try_for_each_concurrent(AT_ONCE, keep).await?;
-            storage.note_early_orders_kept(wallet).await;
+            storage.note_early_orders_kept(wallet, &epoch).await;
         }
         Ok(())
+    }
+
+    /// Tells the newest known epoch from one of the same number that a loss has undone. Vetoes must be checked in each.
+    pub fn epoch_name(&self) -> String {
+        Digest::sha256(&codec::encode(&self.client.network().committee().root())).to_string()
     }
 
     async fn keep<E: From<OutboxError>>(
