@@ -13,3 +13,7 @@
 **Cost.** Under overload a run can take twice as long. Two stalls that hit one transaction still give `PDNG`.
 
 We later stopped 17 of the tests together with their validators, five times for 18 s. One failed, since returns gave up on their statement at the first timeout. They now wait as long as payments do. That has no test of its own.
+
+We then ran all Java and Python tests together on three cores, beside up to eleven other networks. No order's expiry failed a test.
+Python's 287 and the Java client's passed, and 90 of the gateway's 91. One case of `eachOfThousandsIsPaidOnceAcrossKillsALostOutboxAndSeveralCopies` passed its limit of five minutes while its three copies ran.
+We take that for lack of CPU, since each expired order costs f+1 signature checks, but did not trace it. The limit is unchanged.

@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from ._durable import sync_folder
 from ._owners import filing_wallets
 from .transfer import Order, Transfer
 
@@ -47,7 +48,7 @@ class OrderFiles:
             with self._scratch([transfer]) as scratch, suppress(FileExistsError):
                 os.link(scratch, path)
                 is_new = True
-        self._sync_folder()  # An earlier writer may have died before this.
+        sync_folder(self._folder)  # An earlier writer may have died before this.
         return None if is_new else _read(path, transfer.order.reference)
 
     def store_together(self, transfers: list[Transfer]) -> set[int]:
@@ -67,7 +68,7 @@ class OrderFiles:
                 for at, wallets in list(unfiled.items()):
                     if wallets and not self._link(wallets.pop(0), transfers[at].order, scratch):
                         del unfiled[at]
-                self._sync_folder()
+                sync_folder(self._folder)
         return set(unfiled)
 
     def _link(self, wallet: str, order: Order, file: str) -> bool:
@@ -84,16 +85,6 @@ class OrderFiles:
             print(*transfers, _FORMAT_MARK, sep="\n", file=scratch, flush=True)
             os.fsync(scratch)
             yield scratch.name
-
-    def _sync_folder(self) -> None:
-        """Every folder on the way may be new."""
-        for folder in self._folder, *self._folder.parents:
-            if os.access(folder, os.W_OK):
-                descriptor = os.open(folder, os.O_RDONLY)
-                try:
-                    os.fsync(descriptor)
-                finally:
-                    os.close(descriptor)
 
 
 def _read(path: Path, reference: bytes) -> Filed:

@@ -12,6 +12,7 @@ from pathlib import Path
 from time import monotonic, time
 
 from ._codec import Json, exactly, text, uint, unhex, untrusted
+from ._durable import sync_folder
 from .committee import Committee
 from .configuration import ADDITION, encode_members, encode_results, encode_rules
 from .errors import Forgery, HandoversNotSaved, InvalidProof
@@ -283,12 +284,13 @@ def _evidence_beside(file: Path) -> Path:
 
 
 def _write(file: Path, contents: Json) -> None:
-    """Replaces the file at once."""
+    """Replaces the file at once, and for good."""
     with tempfile.NamedTemporaryFile("w", dir=file.parent, delete=False) as scratch:
         json.dump(contents, scratch)
         scratch.flush()
         os.fsync(scratch.fileno())
     os.replace(scratch.name, file)
+    sync_folder(file.parent)
 
 
 def handover_statement(handover: Json) -> bytes:

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -274,10 +275,13 @@ public final class Epochs {
     return Files.createTempFile(made, "handovers", null);
   }
 
-  /** Replaces the file at once. */
+  /** Replaces the file at once, and for good. */
   private static void write(Path path, JsonNode contents) throws IOException {
     Path scratch = scratchBeside(path);
     Files.writeString(scratch, contents.toString(), WRITE, SYNC);
     Files.move(scratch, path, ATOMIC_MOVE);
+    try (var folder = FileChannel.open(scratch.getParent())) {
+      folder.force(true);
+    }
   }
 }
