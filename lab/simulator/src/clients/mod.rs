@@ -57,7 +57,8 @@ pub struct Flight {
     pub first_asked: Option<ValidatorIndex>,
     /// Whether a partition lay between the client and that validator at the time.
     pub was_cut_off: bool,
-    pub was_told_busy: bool,
+    /// When its caller first heard "busy". What a validator tells an SDK is not heard.
+    pub told_busy_at: Option<Timestamp>,
     pub is_repeat: bool,
 }
 
@@ -296,7 +297,7 @@ impl Clients {
             is_with_sdk,
             was_acked: false,
             submission: Submission { id, home: home.0, sent_at: now, ended_at: now, ending },
-            was_told_busy: false,
+            told_busy_at: None,
             is_repeat,
         });
         self.open_count += 1;
@@ -304,7 +305,6 @@ impl Clients {
         if is_with_sdk {
             self.by_id.insert(id, flight);
             let transfer = self.flights[flight].transfer.clone();
-            self.flights[flight].was_told_busy = self.sdk(home, world).passes_on_busy(world.now());
             self.sdk(home, world).submit(flight, &transfer, &via, world);
             return self.flush(home, hosts, world);
         }
@@ -324,6 +324,9 @@ impl Clients {
         let find = |id| (self.by_id[&id], self.flights[self.by_id[&id]].transfer.clone());
         for (flight, failure) in sdk.flush(find, hosts, world) {
             let Flight { is_open, submission, .. } = self.flights[flight];
+            if matches!(failure, Failure::Refused(it) if it.reason == Reason::Busy) {
+                self.flights[flight].told_busy_at = Some(world.now());
+            }
             if is_open && matches!(failure, Failure::Refused(it) if !it.reason.is_about_timing()) {
                 self.end(flight, Ending::Refused, world);
             } else {
@@ -370,10 +373,7 @@ impl Clients {
                 None if is_listening => sdk.on_lie(from, now),
                 None => {}
             },
-            Answer::Refused(refusal) if is_listening => {
-                sdk.on_refusal(from, id, refusal, now);
-                self.flights[caller.flight].was_told_busy |= refusal.reason == Reason::Busy;
-            }
+            Answer::Refused(refusal) if is_listening => sdk.on_refusal(from, id, refusal, now),
             Answer::Pending if is_listening => sdk.on_pending(from, id, now),
             Answer::Refused(_) | Answer::Pending => {}
         }
@@ -446,7 +446,7 @@ impl Clients {
     }
 
     fn retry(&mut self, caller: Caller, hosts: &[Host], world: &mut Surroundings<'_>) {
-        let Flight { asked, submission, was_told_busy, .. } = self.flights[caller.flight];
+        let Flight { asked, submission, told_busy_at, .. } = self.flights[caller.flight];
         let (now, deadline) = (world.now(), world.true_time_of(submission.id.deadline()));
         if now <= deadline {
             if let Some(silent) = asked {
@@ -461,7 +461,7 @@ impl Clients {
                 let again = Event::Client(ClientEvent::Retry(caller));
                 world.agenda.schedule(now + Duration::from_secs(1), again);
             }
-            None if was_told_busy => self.end(caller.flight, Ending::Refused, world),
+            None if told_busy_at.is_some() => self.end(caller.flight, Ending::Refused, world),
             None => self.end(caller.flight, Ending::Unanswered, world),
         }
     }
@@ -492,7 +492,7 @@ impl Clients {
                 Duration::ZERO
             }
             Answer::Refused(refusal) if refusal.reason == Reason::Busy => {
-                flight.was_told_busy = true;
+                flight.told_busy_at.get_or_insert(world.now());
                 if is_latest && flight.attempt > world.scenario.most_busy_retries {
                     return self.end(caller.flight, Ending::Refused, world);
                 }

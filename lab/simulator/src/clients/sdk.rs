@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tidewater_client::dispatch::{CheckResult, Dispatcher, Order, Outgoing, Slot, Start, TICK};
-use tidewater_client::{Failure, Reason, Refusal};
+use tidewater_client::{Failure, Refusal};
 use tidewater_protocol::{Epoch, Timestamp, Transfer, TransferId, ValidatorIndex};
 use tidewater_testkit::START;
 use tidewater_validator::ClientId;
@@ -19,8 +19,6 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 /// An SDK that gets no receipt of a new epoch learns of it from statuses or seeds within this time.
 const LEARNING_TIME: Duration = Duration::from_secs(1);
-/// For so long after a "busy", a wait in the SDK counts as an open refusal.
-const BUSY_TIME: Duration = Duration::from_secs(5);
 
 /// The submission stream to one validator.
 #[derive(Clone, Copy)]
@@ -49,7 +47,6 @@ pub struct Sdk {
     streams: Vec<Option<Stream>>,
     stream_count: u32,
     is_tick_scheduled: bool,
-    busy_until: Timestamp,
 }
 
 impl Sdk {
@@ -75,7 +72,6 @@ impl Sdk {
             streams: vec![None; size],
             stream_count: 0,
             is_tick_scheduled: false,
-            busy_until: Timestamp(0),
         }
     }
 
@@ -95,12 +91,6 @@ impl Sdk {
 
     pub fn failovers(&self) -> u64 {
         self.dispatcher.counters.failovers
-    }
-
-    /// Whether a caller's `submit` would wait now because validators are busy (F2). Their silence
-    /// makes it wait too, but tells it nothing.
-    pub fn passes_on_busy(&self, now: Timestamp) -> bool {
-        self.dispatcher.is_backed_up() && now < self.busy_until
     }
 
     /// The first attempt goes to all of `via`, or if that is empty, where the SDK likes.
@@ -140,9 +130,6 @@ impl Sdk {
         it: Refusal,
         now: Timestamp,
     ) {
-        if it.reason == Reason::Busy {
-            self.busy_until = now + BUSY_TIME;
-        }
         self.dispatcher.refused(self.slot(from), id, it, self.instant(now));
     }
 

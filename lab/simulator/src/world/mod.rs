@@ -325,8 +325,9 @@ fn starvation(
     origin: Timestamp,
     stability: &Stability,
 ) -> Option<(Duration, Violation)> {
-    let sent = flight.submission;
-    if flight.was_told_busy || sent.ended_at.since(sent.sent_at) < STARVATION_LIMIT {
+    let mut sent = flight.submission;
+    sent.ended_at = sent.ended_at.min(flight.told_busy_at.unwrap_or(Timestamp::NEVER));
+    if sent.ended_at.since(sent.sent_at) < STARVATION_LIMIT {
         return None;
     }
     let (waited, from) = Progress::new(origin, &[sent], &stability.outages).longest_gap();
