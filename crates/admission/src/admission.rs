@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use tidewater_protocol::{Epoch, Now, Receipt, Transfer, TransferError, TransferId, Uptime};
+use tidewater_protocol::{
+    CAP_BYTES_PER_TRANSFER, Epoch, Now, Receipt, Transfer, TransferError, TransferId, Uptime,
+};
 use tidewater_replica::Screening;
 use tidewater_rpc::{Answer, Reason, Refusal};
 use tidewater_validator::{self as validator, ClientId, Room};
@@ -121,6 +123,7 @@ impl<C: Clone> Admission<C> {
     pub fn refusal(&mut self, now: Uptime, client: ClientId) -> Option<Refusal> {
         (self.free_bytes(client) <= 0).then(|| {
             self.refused_at = Some(now);
+            self.shares.note_refusal(client, CAP_BYTES_PER_TRANSFER);
             self.refusal
         })
     }
@@ -152,8 +155,9 @@ impl<C: Clone> Admission<C> {
             fits
         };
         let fitting = transfers.iter().take_while(fits).count();
-        for (id, _) in transfers.drain(fitting..) {
+        for (id, transfer) in transfers.drain(fitting..) {
             self.refused_at = Some(now);
+            self.shares.note_refusal(client, Room::bytes_for(&transfer) as u64);
             self.refuse(id, &connection, self.refusal);
         }
         if fitting > 0 {

@@ -40,8 +40,6 @@ fn light_share(clients: u64) -> f64 {
 #[test]
 fn d1_light_clients_get_through_however_many_heavy_ones_there_are() {
     assert!(light_share(1) >= 0.95, "{}", light_share(1));
-    tidewater_testkit::expect_failure("known-32", "light clients get only", || {
-        let share = light_share(100);
-        assert!(share >= 0.95, "light clients get only {share}");
-    });
+    let share = light_share(100);
+    assert!(share >= 0.95, "light clients get only {share}");
 }
