@@ -8,9 +8,10 @@ use tidewater_protocol::{
 
 use crate::driver::{self, Gauges, Orders};
 use crate::roster::Directory;
+use crate::waits::TURN;
 use crate::{
-    ClientConfig, Completions, ConfigError, Counters, Failure, FullId, Network, ReadError, Refusal,
-    Route, Submission, SubmitError, Submitter, Validator, pipeline,
+    ClientConfig, Completions, ConfigError, Counters, Failure, FullId, Network, ReadError, Reason,
+    Refusal, Route, Submission, SubmitError, Submitter, Validator, pipeline,
 };
 
 /// A connection to a whole network. Clones share everything, including what
@@ -67,7 +68,7 @@ impl Client {
     /// is safe and gives the same outcome.
     pub async fn submit(&self, transfer: Transfer) -> Result<Verified<Receipt>, SubmitError> {
         self.note_sent(&transfer);
-        self.submit_unnoted(transfer).await
+        self.submit_unless_busy(transfer).await
     }
 
     /// The caller may stop waiting or crash, and ask by the bare id.
@@ -78,7 +79,20 @@ impl Client {
         }
     }
 
+    /// For an outbox, which could pass "busy" on only after the deadline, and so tries until then.
     pub(crate) async fn submit_unnoted(
+        &self,
+        transfer: Transfer,
+    ) -> Result<Verified<Receipt>, SubmitError> {
+        loop {
+            match self.submit_unless_busy(transfer.clone()).await {
+                Err(SubmitError::Refused(Refusal { reason: Reason::Busy, .. })) => {}
+                ending => return ending,
+            }
+        }
+    }
+
+    async fn submit_unless_busy(
         &self,
         transfer: Transfer,
     ) -> Result<Verified<Receipt>, SubmitError> {
@@ -98,6 +112,9 @@ impl Client {
 
     /// Refusals are not signed. One that makes the caller sign anew must be seen to be true.
     fn is_verdict(&self, Refusal { reason, .. }: Refusal, transfer: &Transfer) -> bool {
+        if reason == Reason::Busy {
+            return self.network().clock.estimate() + TURN < transfer.deadline();
+        }
         if !reason.is_permanent() {
             return !reason.is_about_timing();
         }

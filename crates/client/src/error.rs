@@ -42,7 +42,7 @@ pub enum ConfigError {
 /// [`Client::resolve`](crate::Client::resolve) finds out for certain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
-    /// It is invalid, or was still being refused at its deadline.
+    /// It is invalid, has found no room for 15 s (F16), or was still being refused at its deadline.
     #[error("refused: {0}")]
     Refused(Refusal),
     /// No answer had come by its deadline.
@@ -60,6 +60,9 @@ pub enum SubmitError {
     /// [is permanent](crate::Reason::is_permanent), and the client has then seen the fault for itself.
     /// Otherwise, as with a currency that an amendment may add, [resolve](crate::Client::resolve) the
     /// id before signing anew.
+    ///
+    /// The reason is `Busy` if it has found no room for 15 s while others have (F16). Send the same
+    /// transfer again, and fewer at once.
     #[error("refused: {0}")]
     Refused(Refusal),
     /// It may have taken effect. Do not sign anew: resolve this id first.

@@ -11,7 +11,7 @@ import pytest
 from conftest import Localnet, signed
 from test_one_liar import Reply, server, truth
 
-from tidewater import Client, Endpoint, Receipt, Transfer, _window
+from tidewater import Client, Endpoint, Receipt, Refused, Transfer, _pressure, _window
 from tidewater._pace import Race
 from tidewater._pressure import Pressure
 from tidewater._submission import Submission
@@ -60,6 +60,31 @@ def test_a_busy_validator_is_left_alone_and_the_caller_waits(localnet: Localnet)
         assert [type(it) for it in results.result()] == [Receipt] * 20
     assert taken <= 7
     assert calls[4] - calls[0] >= 2
+
+
+def test_f16_a_transfer_that_is_passed_over_ends_as_busy_in_time_to_send_it_again(
+    localnet: Localnet,
+) -> None:
+    has_room, signer = threading.Event(), localnet.client()
+    excess = signed(signer, localnet.alice, localnet.bob, 1, 40)
+
+    def answer(path: str, body: bytes) -> Reply:
+        if excess.data.hex().encode() in body and not has_room.is_set():
+            refusal = {"reason": "busy", "retry_after_ms": 10}
+            return 200, [json.dumps({"answers": [{"status": "refused", "refusal": refusal}]}).encode()]
+        return truth(localnet.genesis.urls[0], path, body)
+
+    impatient = mock.patch.object(_pressure, "_PATIENCE_S", 1, create=True)
+    with impatient, server(answer) as url, ThreadPoolExecutor() as threads:
+        only = [Endpoint(localnet.genesis.members[0], url)]
+        client = Client(localnet.genesis, only, only_listed=True)
+        results = threads.submit(client.submit_many, [excess])
+        while not results.done():
+            client.submit(signed(signer, localnet.alice, localnet.bob, 1))
+        [result] = results.result()
+        assert isinstance(result, Refused) and (result.reason, result.is_permanent) == ("busy", False)
+        has_room.set()
+        assert client.submit(excess).applied
 
 
 def test_a_transfer_is_sent_no_more_once_enough_call_it_too_late(localnet: Localnet) -> None:

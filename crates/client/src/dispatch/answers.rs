@@ -14,6 +14,7 @@ impl<W> Dispatcher<W> {
     pub fn settled(&mut self, slot: Slot, id: TransferId, now: Instant) -> Option<(W, Vec<W>)> {
         self.heard(slot, now);
         let flight = self.take_flight(id)?;
+        self.service.receipt_came(now);
         self.timing.settled(flight.first_sent_at, now);
         self.laps.came_back(flight.probe.map_or(flight.first_sent_at, |(_, at)| at));
         self.give_credit(slot, &flight, now);

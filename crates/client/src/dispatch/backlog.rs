@@ -33,6 +33,10 @@ impl Backlog {
         self.first_attempts.len() + self.repeats.len()
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = TransferId> {
+        self.first_attempts.iter().chain(&self.repeats).map(|(_, id)| *id)
+    }
+
     pub fn pass_time(&mut self, now: Instant) {
         self.seen = (self.len() > 0).then(|| (self.seen.map_or(now, |(since, _)| since), now));
     }

@@ -5,7 +5,7 @@
 //!
 //! - every transfer handed in ends exactly once, at the latest shortly after
 //!   its deadline;
-//! - only a receipt, or f+1 validators calling it invalid, ends it earlier;
+//! - only a receipt, f+1 validators calling it invalid, or a lasting lack of room ends it earlier;
 //! - no f validators can keep a transfer from an honest one that has room;
 //! - while the whole network stalls, only a few probes are repeated;
 //! - what busy validators refuse goes again oldest first, and before most repeats.
@@ -18,6 +18,7 @@ mod flight;
 mod health;
 mod hedging;
 mod laps;
+mod patience;
 mod place;
 mod record;
 mod regroup;
@@ -42,6 +43,7 @@ pub use self::balancer::Slot;
 use self::flight::Flight;
 pub use self::health::CheckResult;
 use self::laps::Laps;
+use self::patience::Service;
 pub(crate) use self::regroup::rearrange;
 use self::track::{Timing, Track};
 use crate::{Counters, Failure};
@@ -105,6 +107,7 @@ pub struct Dispatcher<W> {
     timing: Timing,
     laps: Laps,
     backlog: Backlog,
+    service: Service,
     /// Those that pass by the windows, and have found nobody to ask. They wait for the next sweep.
     parked: Vec<TransferId>,
     /// Those whose deadlines are too far as yet, by when they will not be.
@@ -142,6 +145,7 @@ impl<W> Dispatcher<W> {
             timing: Timing::new(parameters),
             laps: Laps::new(now),
             backlog: Backlog::default(),
+            service: Service::default(),
             parked: Vec::new(),
             early: BTreeSet::new(),
             latest_refusal: None,
@@ -192,6 +196,7 @@ impl<W> Dispatcher<W> {
         if now - self.swept_at >= ROUND {
             self.swept_at = now;
             self.sweep(now);
+            self.refuse_excess(now);
             self.make_last_calls(now);
             self.hedge_early(now);
         }

@@ -1,5 +1,6 @@
 """What all of a client's submissions share, so that together they spare a busy network."""
 
+import math
 import threading
 import time
 from weakref import WeakKeyDictionary
@@ -10,6 +11,8 @@ from .endpoint import Connection
 LONGEST_PAUSE_S = 5.0
 # The budget for calls after a group's first. A repeat that brings a receipt costs nothing.
 _MOST_REPEATS, _REPEATS_PER_S = 100, 20
+# A transfer may be passed over for this long (F16). Time in a stall does not count.
+_PATIENCE_S, _STALL_S = 15.0, 10.0
 
 
 class Pressure:
@@ -17,6 +20,19 @@ class Pressure:
         self._lock = threading.Lock()
         self._busy_until: WeakKeyDictionary[Connection, float] = WeakKeyDictionary()
         self._repeats, self._counted_at = float(_MOST_REPEATS), time.monotonic()
+        # The first and the latest of the receipts that have come without a stall between them.
+        self._served_since = self._served_at = -math.inf
+
+    def note_receipt(self) -> None:
+        with self._lock:
+            now = time.monotonic()
+            if now - self._served_at > _STALL_S:
+                self._served_since = now
+            self._served_at = now
+
+    def is_out_of_patience(self, handed_in_at: float) -> bool:
+        with self._lock:
+            return self._served_at - max(handed_in_at, self._served_since) >= _PATIENCE_S
 
     def stay_away(self, connection: Connection, asked_s: float) -> None:
         with self._lock:

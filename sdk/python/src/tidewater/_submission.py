@@ -52,7 +52,12 @@ class _Call:
 
 
 class Submission:
-    def __init__(self, transfers: Sequence[Transfer], accounts: Accounts) -> None:
+    def __init__(
+        self, transfers: Sequence[Transfer], accounts: Accounts, may_end_busy: bool = False
+    ) -> None:
+        self._may_end_busy, self._began_at = may_end_busy, time.monotonic()
+        # The validators whose last answer was to come back later.
+        self._full: set[str] = set()
         self._accounts, self._roster = accounts, accounts.roster
         self._open = {transfer.id: transfer for transfer in transfers}
         self._committee = self._roster.epochs.newest
@@ -86,11 +91,15 @@ class Submission:
                 self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S)
             else:
                 time.sleep(_FIRST_PAUSE_S)
-                self._drop_expired()
+                self._drop_ended()
 
-    def _drop_expired(self) -> None:
+    def _drop_ended(self) -> None:
         now = self._roster.clock.estimate_s()
         self._open = {id: it for id, it in self._open.items() if deadline_s(id) > now}
+        has_no_room = self._may_end_busy and len(self._full) >= self._enough_objectors
+        if has_no_room and self._roster.pressure.is_out_of_patience(self._began_at):
+            self._results |= {id: Refused(id, "busy") for id in self._open}
+            self._open = {}
 
     def _is_outdated(self) -> bool:
         return self._roster.epochs.newest is not self._committee
@@ -106,7 +115,7 @@ class Submission:
             if not calls:
                 return
             ended = self._await_one(min(calls, key=lambda call: call.due))
-            self._drop_expired()
+            self._drop_ended()
             if ended in calls:
                 calls.remove(ended)
             if self._open:
@@ -142,7 +151,9 @@ class Submission:
         except Empty:
             call, answer = first_due, CallFailed("no answer came in time")
         self._waited_s += time.monotonic() - began
+        self._full.discard(call.connection.member)
         if isinstance(answer, CallFailed) and answer.retry_after_s:
+            self._full.add(call.connection.member)
             self._roster.pressure.stay_away(call.connection, answer.retry_after_s)
         elif not isinstance(answer, TidewaterError):
             self._take_all(call, answer)
@@ -163,8 +174,10 @@ class Submission:
         id, member = transfer.id, call.connection.member
         if "receipt" in answer:
             self._results[id] = Receipt.answered(answer["receipt"], id, self._roster.epochs)
+            self._roster.pressure.note_receipt()
         elif refusal := answer.get("refusal"):
             if wait_ms := refusal.get("retry_after_ms"):
+                self._full.add(member)
                 self._roster.pressure.stay_away(call.connection, wait_ms / 1000)
             if refusal["reason"] == "deadline_passed":
                 self._roster.clock.hint(deadline_s(id))

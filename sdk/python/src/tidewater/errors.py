@@ -88,6 +88,9 @@ class Refused(NoReceipt):
     once the transfer has expired. After `wrong_network`, first ask the network for which it was
     signed: it may have been paid there.
 
+    The reason is `busy` if it has found no room for 15 s while others have. Send the same transfer
+    again, and fewer at once.
+
     An `Outbox` raises it only once the transfer can no longer take effect, and also for a rejection
     that has left the reference free. Correct the cause, and use the same reference again.
     """

@@ -53,6 +53,31 @@ fn a_lasting_overload_fills_the_capacity_with_transfers_that_are_in_time() {
 }
 
 #[test]
+fn f16_in_a_lasting_overload_every_caller_soon_has_a_receipt_or_hears_busy() {
+    let mut world = crowded(4, 0, 300);
+    for _ in 0..40 {
+        world.offer(1, 1000);
+        let due = world.submitted_at_ms.partition_point(|at_ms| at_ms + 18_000 <= world.now_ms);
+        assert!((0..due).all(|it| world.endings.contains_key(&it)), "one waits unseen");
+    }
+    let failures = Vec::from_iter(world.endings.values().filter_map(|ending| ending.err()));
+    assert!(world.endings.len() - failures.len() > 300 * 38);
+    assert!(
+        failures.iter().all(|it| matches!(it, Failure::Refused(it) if it.reason == Reason::Busy))
+    );
+}
+
+#[test]
+fn f16_the_time_of_a_stall_is_held_against_no_transfer() {
+    let mut world = crowded(4, 0, 1400);
+    world.offer(2, 5000);
+    world.stalled_until_ms = 23_000;
+    world.offer(2, 25_000);
+    world.drain();
+    assert!(world.latency_ms(1.0, 0) > 18_000);
+}
+
+#[test]
 fn a_backlog_moves_on_when_the_validator_that_was_taking_it_dies() {
     let mut world = crowded(4, 0, 800);
     world.offer(1, 10_000);

@@ -257,13 +257,23 @@ public final class Client implements AutoCloseable {
    * way, so sign each just before you give it. The future fails with a {@link NoReceiptException}.
    */
   public CompletableFuture<Receipt> submitAsync(Transfer transfer) throws InterruptedException {
+    return send(transfer, true);
+  }
+
+  /** For an outbox, which could pass "busy" on only after the deadline, and so tries until then. */
+  CompletableFuture<Receipt> submitUntilDeadline(Transfer transfer) throws InterruptedException {
+    return send(transfer, false);
+  }
+
+  private CompletableFuture<Receipt> send(Transfer transfer, boolean mayEndBusy)
+      throws InterruptedException {
     // Our validators would sign that it has expired, although its own may have applied it.
     if (!transfer.order().network().equals(genesis().network())) {
       var refused = new NoReceiptException.Refused(transfer.id(), "wrong_network");
       return CompletableFuture.failedFuture(refused);
     }
     epochs().sentIds.note(transfer.id());
-    return pipeline.submit(transfer);
+    return pipeline.submit(transfer, mayEndBusy);
   }
 
   /**

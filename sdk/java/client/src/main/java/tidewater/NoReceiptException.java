@@ -43,6 +43,9 @@ public abstract sealed class NoReceiptException extends Exception {
    * faults can heal, so {@link Client#resolve} the id before signing anew. After {@code
    * wrong_network}, do that on the network for which it was signed: it may have been paid there.
    *
+   * <p>The reason is {@code busy} if it has found no room for 15 s while others have. Send the same
+   * transfer again, and fewer at once.
+   *
    * <p>An {@link Outbox} throws it only once the transfer can no longer take effect, and also for a
    * rejection that has left the reference free. Correct the cause, and use the same reference again.
    */

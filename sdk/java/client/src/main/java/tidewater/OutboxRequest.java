@@ -133,7 +133,7 @@ final class OutboxRequest {
     if (!signed.id().equals(held.transfer.id())) {
       throw new IllegalArgumentException("a signer returned another order than it was given");
     }
-    CompletableFuture<Receipt> ending = client.submitAsync(signed);
+    CompletableFuture<Receipt> ending = client.submitUntilDeadline(signed);
     debits.forEach(it -> it.witness(signed, ending));
     return () -> conclude(new Held(signed, Optional.empty(), held.isNew), ending);
   }

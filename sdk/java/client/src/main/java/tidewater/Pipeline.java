@@ -38,9 +38,10 @@ final class Pipeline {
     roster.threads.execute(this::gather);
   }
 
-  CompletableFuture<Receipt> submit(Transfer transfer) throws InterruptedException {
+  CompletableFuture<Receipt> submit(Transfer transfer, boolean mayEndBusy)
+      throws InterruptedException {
     room.acquire();
-    var item = new Item(transfer, new CompletableFuture<>());
+    var item = new Item(transfer, new CompletableFuture<>(), mayEndBusy, Pressure.clockMs());
     item.ending().whenComplete((receipt, error) -> room.release());
     queue.add(item);
     if (isClosed) {

@@ -14,9 +14,31 @@ final class Pressure {
 
   private static final long MS_PER_REPEAT = 50;
 
+  /** A transfer may be passed over for this long (F16). Time in a stall does not count. */
+  private static final long PATIENCE_MS = 15_000;
+
+  private static final long STALL_MS = 10_000;
+
   private final Map<Connection, Long> busyUntilMs = new WeakHashMap<>();
   /** When all the repeats so far will have been earned. */
   private long paidAtMs = clockMs() - MOST_REPEATS * MS_PER_REPEAT;
+
+  /** The latest and the first of the receipts that have come without a stall between them. */
+  private long servedAtMs = clockMs() - STALL_MS;
+
+  private long servedSinceMs = servedAtMs;
+
+  synchronized void noteReceipt() {
+    long nowMs = clockMs();
+    if (nowMs - servedAtMs >= STALL_MS) {
+      servedSinceMs = nowMs;
+    }
+    servedAtMs = nowMs;
+  }
+
+  synchronized boolean isOutOfPatience(long handedInAtMs) {
+    return servedAtMs - Math.max(handedInAtMs, servedSinceMs) >= PATIENCE_MS;
+  }
 
   synchronized void stayAway(Connection connection, long askedMs) {
     busyUntilMs.put(connection, clockMs() + Math.min(askedMs, LONGEST_PAUSE_MS));

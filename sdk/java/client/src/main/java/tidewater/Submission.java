@@ -42,7 +42,11 @@ final class Submission {
   private static final String REASON = "[a-z0-9_]{1,64}";
 
   /** A transfer, and where its ending goes. */
-  record Item(Transfer transfer, CompletableFuture<Receipt> ending) {}
+  record Item(
+      Transfer transfer,
+      CompletableFuture<Receipt> ending,
+      boolean mayEndBusy,
+      long handedInAtMs) {}
 
   /** Anybody may answer at a former URL, so a refusal from there is not the member's (K4). */
   private record Call(
@@ -68,6 +72,8 @@ final class Submission {
   private final List<Proven> proven = new ArrayList<>();
   /** They are sent no more, but only signatures can say that they have expired. */
   private final Set<Item> tooLate = new HashSet<>();
+  /** The validators whose last answer was to come back later. */
+  private final Set<Address> full = new HashSet<>();
   /** Each call puts one item here, however late. */
   private final BlockingQueue<Ended> ended = new LinkedBlockingQueue<>();
 
@@ -117,6 +123,13 @@ final class Submission {
 
   private void dropEnded() {
     Instant now = roster.clock.estimate();
+    if (full.size() >= enoughObjectors) {
+      for (Item it : open) {
+        if (it.mayEndBusy && isOpen(it, now) && roster.pressure.isOutOfPatience(it.handedInAtMs)) {
+          it.ending.completeExceptionally(new NoReceiptException.Refused(it.transfer.id(), "busy"));
+        }
+      }
+    }
     open = open.stream().filter(item -> isOpen(item, now) && !tooLate.contains(item)).toList();
   }
 
@@ -196,7 +209,9 @@ final class Submission {
     if (next == null) {
       return oldest;
     }
+    full.remove(next.call.connection.member());
     if (next.retryAfter != null) {
+      full.add(next.call.connection.member());
       roster.pressure.stayAway(next.call.connection, next.retryAfter.toMillis());
     }
     try {
@@ -214,6 +229,7 @@ final class Submission {
     JsonNode refusal = answer.path("refusal");
     if (answer.has("receipt")) {
       proven.add(new Proven(item, Receipt.answered(answer.get("receipt"), id, roster.epochs)));
+      roster.pressure.noteReceipt();
     } else if (refusal.isMissingNode()) {
       waitMs = Math.max(waitMs, Math.min(call.waitMs * 3 / 2, LONGEST_WAIT_MS));
     } else if (ABOUT_TIMING.contains(Json.text(refusal.path("reason")))) {
@@ -223,6 +239,8 @@ final class Submission {
         if (agree(new Objection(item, "deadline_passed"), call)) {
           tooLate.add(item);
         }
+      } else {
+        full.add(call.connection.member());
       }
     } else {
       var objection = new Objection(item, Json.text(refusal.path("reason")));

@@ -1,6 +1,7 @@
 package tidewater;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -89,6 +90,35 @@ class PressureTest extends NetworkTest {
       }
       assertEquals(1, liar.lies.get());
     }
+  }
+
+  @Test
+  void aTransferThatIsPassedOverEndsAsBusyInTimeToSendItAgain() throws Exception {
+    Endpoint real = network.genesis.endpoints().get(0);
+    Transfer excess = aliceToBob(1);
+    BiConsumer<String, ObjectNode> noRoom =
+        (path, said) -> {
+          for (var answer : said.path("answers")) {
+            if (answer.path("id").asText().equals(excess.id().bytes().toString())) {
+              var refusal = ((ObjectNode) answer).removeAll().putObject("refusal");
+              refusal.put("reason", "busy").put("retry_after_ms", 10);
+            }
+          }
+        };
+    try (var liar = new Liar(real, noRoom)) {
+      var endpoints = List.of(new Endpoint(real.member(), liar.url()));
+      var only = new Options(endpoints, true, List.of(), null, Duration.ofSeconds(30));
+      try (var paying = new Client(Epochs.open(network.genesis, null, null), only)) {
+        var ending = paying.submitAsync(excess);
+        while (!ending.isDone()) {
+          Thread.sleep(200);
+          paying.submit(aliceToBob(1));
+        }
+        var refused = assertThrows(NoReceiptException.Refused.class, () -> Client.await(ending));
+        assertEquals("busy", refused.reason());
+      }
+    }
+    assertTrue(client.submit(excess).isApplied());
   }
 
   @Test

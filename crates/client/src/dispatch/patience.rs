@@ -1,0 +1,45 @@
+//! When a transfer that finds no room goes back to its caller (F16).
+//!
+//! Only time in which other transfers get their receipts counts. In a stall nobody is served, so
+//! waiting takes nothing from anybody, and the caller has no excess to hold back.
+
+use std::time::{Duration, Instant};
+
+use tidewater_rpc::Refusal;
+
+use super::track::LONGEST_WAIT;
+use super::{Dispatcher, ROUND};
+
+/// How long a transfer may be passed over. The backlog of an outage is usually gone by then, and
+/// half of a default deadline is left for sending it again.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+/// The first and the latest of the receipts that have come without a stall between them.
+#[derive(Default)]
+pub(super) struct Service(Option<(Instant, Instant)>);
+
+impl Service {
+    pub fn receipt_came(&mut self, now: Instant) {
+        let unbroken = self.0.filter(|(_, latest)| now - *latest <= LONGEST_WAIT);
+        self.0 = Some((unbroken.map_or(now, |(since, _)| since), now));
+    }
+
+    /// What was handed in up to this moment has waited long enough.
+    fn patience_ended_for(&self) -> Option<Instant> {
+        let (since, latest) = self.0?;
+        (latest - since >= PATIENCE).then(|| latest - PATIENCE)
+    }
+}
+
+impl<W> Dispatcher<W> {
+    /// A backlog that has only just formed may be the work of a liar, which must not end a transfer.
+    pub(super) fn refuse_excess(&mut self, now: Instant) {
+        let limit = self.service.patience_ended_for().filter(|_| self.backlog.has_lasted());
+        let Some(limit) = limit else { return };
+        let excess = self.backlog.ids().filter(|id| self.flights[id].handed_in_at <= limit);
+        for id in Vec::from_iter(excess) {
+            self.flights.entry(id).and_modify(|it| it.refusal = Some(Refusal::busy(ROUND)));
+            self.fail(id, now);
+        }
+    }
+}
