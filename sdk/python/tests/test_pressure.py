@@ -71,7 +71,9 @@ def test_f16_a_transfer_that_is_passed_over_ends_as_busy_in_time_to_send_it_agai
     def answer(path: str, body: bytes) -> Reply:
         if excess.data.hex().encode() in body and not has_room.is_set():
             refusal = {"reason": "busy", "retry_after_ms": 10}
-            return 200, [json.dumps({"answers": [{"status": "refused", "refusal": refusal}]}).encode()]
+            return 200, [
+                json.dumps({"answers": [{"status": "refused", "refusal": refusal}]}).encode()
+            ]
         return truth(localnet.genesis.urls[0], path, body)
 
     impatient = mock.patch.object(_pressure, "_PATIENCE_S", 1, create=True)
@@ -82,7 +84,10 @@ def test_f16_a_transfer_that_is_passed_over_ends_as_busy_in_time_to_send_it_agai
         while not results.done():
             client.submit(signed(signer, localnet.alice, localnet.bob, 1))
         [result] = results.result()
-        assert isinstance(result, Refused) and (result.reason, result.is_permanent) == ("busy", False)
+        assert isinstance(result, Refused) and (result.reason, result.is_permanent) == (
+            "busy",
+            False,
+        )
         has_room.set()
         assert client.submit(excess).applied
 
