@@ -4,8 +4,8 @@
 //! the further the less they have had lately. So under overload those who ask for more than an equal
 //! share all get the same, and a light client is not refused at all.
 //!
-//! In a crowd each client gets so little that what it has had tells nothing. So only half of that
-//! depth goes by what it has had, and the other half by what it has asked for.
+//! In a crowd each client gets so little that what it has had tells nothing. So only a quarter of
+//! that depth goes by what it has had, and the rest by what it has asked for.
 //!
 //! A stranger can always come again as a new one. So strangers leave the end of the reserve to
 //! credentials, and a credential is measured against all of them together.
@@ -39,7 +39,7 @@ impl Shares {
         };
         let asked_bytes = recent_bytes + self.refused_bytes.get(&client).unwrap_or(&0);
         let modesty = |bytes| most_bytes.saturating_sub(bytes) as f64 / most_bytes.max(1) as f64;
-        let depth = depth * f64::midpoint(modesty(recent_bytes), modesty(asked_bytes));
+        let depth = depth * (modesty(recent_bytes) + 3.0 * modesty(asked_bytes)) / 4.0;
         room.free_bytes + (room.reserve_bytes as f64 * depth) as i64
     }
 

@@ -58,7 +58,7 @@ pub enum Action {
 pub struct Room {
     /// For the busiest client. It is negative if more is queued than there is room for.
     pub free_bytes: i64,
-    /// How much more there is for a client that has had nothing lately.
+    /// How much more there is for a client that has asked for nothing lately.
     pub reserve_bytes: u64,
     /// When a client that finds no room should come back.
     pub retry_after: Duration,
@@ -68,6 +68,11 @@ pub struct Room {
 }
 
 impl Room {
+    /// What the author can seal in one step. The reserve is two.
+    pub fn step_bytes(&self) -> i64 {
+        self.reserve_bytes as i64 / 2
+    }
+
     /// At least what a transfer counts as, found without decoding it.
     pub fn bytes_for(transfer: &Transfer) -> usize {
         transfer.bytes().len().max(transfer.weight_bound() * Transfer::MIN_BYTES)
