@@ -318,14 +318,22 @@ impl Clients {
         self.sdks.entry(home).or_insert_with(|| Sdk::new(home, world))
     }
 
-    /// What the SDK has given up without a final refusal is looked up after its deadline.
+    /// What the SDK calls "busy" in time is sent again, so the load is no lighter for that. All else
+    /// that it has given up without a final refusal is looked up after its deadline.
     fn flush(&mut self, home: ValidatorIndex, hosts: &[Host], world: &mut Surroundings<'_>) {
         let sdk = self.sdks.get_mut(&home).expect("it has just been told something");
         let find = |id| (self.by_id[&id], self.flights[self.by_id[&id]].transfer.clone());
+        let mut is_any_sent_again = false;
         for (flight, failure) in sdk.flush(find, hosts, world) {
             let Flight { is_open, submission, .. } = self.flights[flight];
             if matches!(failure, Failure::Refused(it) if it.reason == Reason::Busy) {
-                self.flights[flight].told_busy_at = Some(world.now());
+                self.flights[flight].told_busy_at.get_or_insert(world.now());
+                if is_open && world.now() < world.true_time_of(submission.id.deadline()) {
+                    let transfer = self.flights[flight].transfer.clone();
+                    self.sdk(home, world).submit(flight, &transfer, &[], world);
+                    is_any_sent_again = true;
+                    continue;
+                }
             }
             if is_open && matches!(failure, Failure::Refused(it) if !it.reason.is_about_timing()) {
                 self.end(flight, Ending::Refused, world);
@@ -335,6 +343,9 @@ impl Clients {
                     world.true_time_of(submission.id.deadline()) + Duration::from_micros(1);
                 world.agenda.schedule(overdue_at, Event::Client(retry));
             }
+        }
+        if is_any_sent_again {
+            self.flush(home, hosts, world);
         }
     }
 

@@ -41,6 +41,7 @@ fn a_backlog_leaves_oldest_first_and_as_fast_as_there_is_room() {
 #[test]
 fn a_lasting_overload_fills_the_capacity_with_transfers_that_are_in_time() {
     let mut world = crowded(100, 0, 300);
+    world.insists = true;
     world.offer(1, 90_000);
     world.drain();
     let acked_ms = || world.endings.values().flatten();

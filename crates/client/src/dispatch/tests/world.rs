@@ -78,6 +78,8 @@ pub struct World {
     pub home: Slot,
     /// Whether they must go there.
     pub is_via_home: bool,
+    /// Whether the caller hands in again, as an outbox does, what is called "busy" in time.
+    pub insists: bool,
     /// Every sending: when, and to whom.
     pub sendings: Vec<(u64, Slot)>,
     pub health_check_count: usize,
@@ -115,6 +117,7 @@ impl World {
             lifetime_ms: LIFETIME_MS,
             home: 0,
             is_via_home: false,
+            insists: false,
             sendings: Vec::new(),
             health_check_count: 0,
             ms_per_slot: 0,
@@ -156,20 +159,28 @@ impl World {
 
     /// The same with one of several signatures.
     pub fn submit_signed(&mut self, number: usize, signature: u8) {
+        self.submitted_at_ms.push(self.now_ms);
+        self.hand_in(number, signature, self.submitted_at_ms.len() - 1);
+    }
+
+    fn hand_in(&mut self, number: usize, signature: u8, waiter: usize) {
         let mut id = TransferId([0; 32]);
         id.0[..8].copy_from_slice(&(number as u64).to_le_bytes());
         let order = Order {
             id,
             bytes: Bytes::from([&id.0[..], &[signature]].concat()),
-            deadline: self.now() + Duration::from_millis(self.lifetime_ms),
+            deadline: self.deadline(waiter),
             start: match self.is_via_home {
                 true => Start::AllOf(vec![self.home]),
                 false => Start::Prefer(Some(self.home)),
             },
-            waiter: self.submitted_at_ms.len(),
+            waiter,
         };
-        self.submitted_at_ms.push(self.now_ms);
         self.dispatcher.submit(order, self.now());
+    }
+
+    fn deadline(&self, waiter: usize) -> Instant {
+        self.start + Duration::from_millis(self.submitted_at_ms[waiter] + self.lifetime_ms)
     }
 
     /// Begins an epoch. What the validators that leave have not yet answered is lost.
@@ -267,7 +278,12 @@ impl World {
             }
         }
         for (_, number, failure) in std::mem::take(&mut self.dispatcher.failures) {
-            self.end(number, Err(failure));
+            let is_busy = matches!(failure, Failure::Refused(it) if it.reason == Reason::Busy);
+            if self.insists && is_busy && self.now() < self.deadline(number) {
+                self.hand_in(number, 0, number);
+            } else {
+                self.end(number, Err(failure));
+            }
         }
         self.now_ms += 1;
     }
