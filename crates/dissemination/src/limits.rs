@@ -29,9 +29,8 @@ pub(crate) struct Limits {
     pub block_interval: Duration,
     /// The time between one author's batches (D3).
     pub batch_interval: Duration,
-    /// The time between batches, and between blocks, that this validator has lately kept up with
-    /// (D2). It counts if it is longer than the interval. Each has a fixed cost, and under overload a
-    /// transfer waits for a horizon anyway.
+    /// What this validator adds to the intervals of batches and of blocks, to keep up (D2). Each has
+    /// a fixed cost, and under overload a transfer waits for a horizon anyway.
     pub pace: Duration,
     /// The least time between batches, even if they are full, so that blocks can carry them (D3).
     pub spacing_for_blocks: Duration,
@@ -152,6 +151,12 @@ impl Limits {
         window_bytes.div_ceil(STEPS.into())
     }
 
+    /// How long a transfer takes from its arrival to its execution while room is scarce (D1). Once
+    /// work has queued for a while, it waits for its check and for a batch, and then for a horizon.
+    pub fn way_through(&self) -> Duration {
+        self.horizon + 3 * self.pace
+    }
+
     /// A client comes back before what is queued has run out.
     pub fn retry_after(&self) -> Duration {
         self.step() / 2
@@ -199,7 +204,7 @@ impl Limits {
     }
 
     pub fn late_with(&self, quorum_delay: Duration) -> Duration {
-        (3 * (self.quorum_round_trip / 2 + self.block_interval.max(self.pace)) + 2 * quorum_delay)
+        (3 * (self.quorum_round_trip / 2 + self.block_interval + self.pace) + 2 * quorum_delay)
             .clamp(LEAST_LATE_AFTER, LONGEST_LATE_AFTER)
     }
 

@@ -48,7 +48,9 @@ impl Proposer {
         out: &mut Outbox,
     ) -> Option<Arc<Block>> {
         let interval = view.timing.block_interval();
-        let spacing = interval.max(self.interval_for_quorum(view)).max(self.interval_for_links());
+        // Votes go first, so they can be prompt while they leave too little for the transfers.
+        let paced = interval + view.timing.pace.min(longest_pause(view));
+        let spacing = paced.max(self.interval_for_quorum(view)).max(self.interval_for_links());
         if !may_propose(view) || self.proposed_at.is_some_and(|last| !out.is_due(last + spacing)) {
             return None;
         }
@@ -94,8 +96,7 @@ impl Proposer {
         let late_by = age.filter(|&age| age > on_the_wire).map_or(Duration::ZERO, |age| {
             (age - on_the_wire).max(LONGEST_NEAR_INTERVAL.saturating_sub(on_the_wire))
         });
-        // Votes go first, so they can be prompt while they leave too little for the transfers.
-        late_by.max(view.timing.pace).min(view.timing.config().leader_timeout / 4)
+        late_by.min(longest_pause(view))
     }
 
     /// Liars can swell our blocks. They get three quarters of what a peer reads from us, or they
@@ -137,4 +138,9 @@ fn may_propose(view: &View) -> bool {
         && tip.next_round() == view.round
         && view.takes_part()
         && (opens_round || is_within_window)
+}
+
+/// The most that a leader waits for lack of CPU (L2). Followers' timeouts leave room for this.
+fn longest_pause(view: &View) -> Duration {
+    view.timing.config().leader_timeout / 4
 }

@@ -48,7 +48,7 @@ const LONG_TIMEOUT_FACTOR: u32 = 3;
 #[derive(Debug)]
 pub(crate) struct Timing {
     config: Config,
-    /// The time between blocks that this machine keeps up with (D2).
+    /// What this machine adds to the time between blocks, to keep up (D2).
     pub pace: Duration,
     least_window: Duration,
     rounds_per_patient_election: u32,

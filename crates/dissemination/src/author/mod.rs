@@ -140,7 +140,7 @@ impl Author {
                 .min(limits.config.queue_bytes)
                 .max(2 * CAP_BYTES_PER_TRANSFER),
             retry_after: limits.retry_after(),
-            horizon: limits.horizon * u32::from(!self.in_flight.is_empty()),
+            horizon: limits.way_through() * u32::from(!self.in_flight.is_empty()),
         }
     }
 

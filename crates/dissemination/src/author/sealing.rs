@@ -51,7 +51,7 @@ impl Author {
         let (usual, per_bundle) = (limits.batch_interval, limits.bundle_batches as u32);
         let beyond = self.batches.unordered_count().saturating_sub(per_bundle);
         let each = (usual * beyond).min(limits.late_after() / per_bundle).max(usual);
-        (usual + each * beyond).max(limits.spacing_for_quota()).max(limits.pace)
+        (usual + each * beyond).max(limits.spacing_for_quota()).max(usual + limits.pace)
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
