@@ -132,6 +132,8 @@ impl AcceptedLoss {
 /// Asks a signer that did not answer the start (H12).
 pub(crate) struct LateRecall {
     seat: Seat,
+    /// Why it did not.
+    pub(crate) error: NodeError,
     /// What the start went by.
     assumed: Option<AcceptedLoss>,
     /// How often it has failed to answer, while its own connection stayed up.
@@ -139,8 +141,8 @@ pub(crate) struct LateRecall {
 }
 
 impl LateRecall {
-    pub(crate) fn new(seat: Seat, assumed: Option<AcceptedLoss>) -> Self {
-        Self { seat, assumed, failures: 0 }
+    pub(crate) fn new(seat: Seat, assumed: Option<AcceptedLoss>, error: NodeError) -> Self {
+        Self { seat, error, assumed, failures: 0 }
     }
 
     /// Whether the start was right, if that can be told. Call it whenever the signer has shown its mark.

@@ -134,7 +134,8 @@ pub enum NodeError {
     /// The folder was restored, and could make every member wait for blocks that nobody has.
     #[error(
         "the data folder is from before `accept-loss --drop-incomplete`, and may hold what that gave up. \
-         Empty it. If the archive was restored too, move that away, and begin a new one"
+         Empty it. If the archive was restored too, move that away, and begin a new one. If the \
+         network has lost all else, run that command again instead"
     )]
     HoldsDroppedBlocks,
     /// One of our own invariants broke.

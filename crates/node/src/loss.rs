@@ -33,6 +33,7 @@ pub fn accept_loss_without(
     newest: Digest,
     without: &[String],
 ) -> Result<Epoch, NodeError> {
+    recall_earlier_loss(config)?;
     rebuild(config)?;
     reset_mark(
         config,
@@ -147,6 +148,17 @@ fn highest_rank(store: &Store) -> Result<Rank, NodeError> {
         (next, committed) = (commit.tip().height.next(), Some(commit.tip().rank()));
     }
     Ok(voted.max(committed).unwrap_or_default())
+}
+
+/// As a start does. An acceptance must neither forget a drop, nor pass a backup from before it.
+fn recall_earlier_loss(config: &NodeConfig) -> Result<(), NodeError> {
+    let (mut identity, _) = Identity::read(config)?;
+    let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
+    let custody = Custody::open(config, identity.keyring.first())?;
+    match identity.take_up_loss(config, &store, &*config.archive.objects()?, &custody)? {
+        Some(unanswered) => Err(unanswered.error),
+        None => Ok(()),
+    }
 }
 
 /// What the archive holds is not lost, even if it cannot be read just now.

@@ -83,8 +83,9 @@ impl Identity {
         if self.loss.is_none() && is_rebuild {
             self.loss = AcceptedLoss::take_up(config, self, archive)?;
         }
-        let Ok(recalled) = AcceptedLoss::recall(custody, &seat) else {
-            return Ok(Some(LateRecall::new(seat, self.loss.clone())));
+        let recalled = match AcceptedLoss::recall(custody, &seat) {
+            Ok(recalled) => recalled,
+            Err(error) => return Ok(Some(LateRecall::new(seat, self.loss.clone(), error))),
         };
         if let Some(loss) = recalled.filter(|it| self.loss.as_ref() != Some(it)) {
             if loss.drop_id.is_some() && loss.holds_in(&seat) && !is_rebuild {

@@ -692,6 +692,21 @@ fn s11_a_backup_from_before_a_drop_is_refused_after_another_acceptance_too() {
 }
 
 #[test]
+fn s11_nor_does_an_acceptance_on_an_emptied_folder_or_on_that_backup_let_it_start() {
+    let (testnet, restore) = after_a_drop();
+    let (config, genesis) = (&testnet.configs[0], testnet.genesis.hash());
+    fs::remove_dir_all(&config.data).unwrap();
+    accept_loss(config, genesis).unwrap();
+    restore();
+    for refusal in [Node::start(config, Hooks::default()).err(), accept_loss(config, genesis).err()]
+    {
+        assert!(matches!(refusal, Some(NodeError::HoldsDroppedBlocks)), "{refusal:?}");
+    }
+    accept_loss_and_drop_incomplete(config, genesis, &[], false).unwrap();
+    Node::start(config, Hooks::default()).unwrap();
+}
+
+#[test]
 fn s11_a_folder_that_is_begun_after_a_drop_while_the_signer_is_away_starts_again() {
     let (mut testnet, _) = after_a_drop();
     testnet.wipe(0);
