@@ -31,7 +31,7 @@ const EVICTION_GRACE: Duration = Duration::from_millis(200);
 /// server need not wait for each. As many may be strangers', however many credentials want, or new
 /// connections would push each other out before any could show one.
 const PARTS: usize = 16;
-/// Added to the serial number of a credential's connection that has carried a submission.
+/// Added to the serial number of a connection that has carried a submission.
 const SUBMITTING: u64 = 1 << 63;
 
 /// One open connection, and who pays for what arrives on it: the first credential that it has
@@ -62,14 +62,15 @@ impl Connection {
     }
 
     pub fn note_credential(&self, account: &Arc<Account>) {
+        let former_owner = self.owner();
         if self.credential.set(account.clone()).is_ok() {
-            self.move_from(Owner::Stranger(self.stranger.id()), 0);
+            self.move_from(former_owner, 0);
         }
     }
 
-    /// A credential loses its other connections first, so that its reads cannot cut off its payments.
+    /// A client loses its other connections first, so that its reads cannot cut off its payments.
     pub fn note_submission(&self) {
-        if self.is_authenticated() && self.serial.load(Relaxed) < SUBMITTING {
+        if !self.has_submitted() {
             self.move_from(self.owner(), SUBMITTING);
         }
     }
@@ -85,8 +86,13 @@ impl Connection {
     fn owner(&self) -> Owner {
         match self.credential.get() {
             Some(credential) => Owner::Credential(credential.id()),
+            None if self.has_submitted() => Owner::PayingStranger(self.stranger.id()),
             None => Owner::Stranger(self.stranger.id()),
         }
+    }
+
+    fn has_submitted(&self) -> bool {
+        self.serial.load(Relaxed) >= SUBMITTING
     }
 
     /// Its address opens too many, so it ends unless its first few bytes show a credential.
@@ -123,8 +129,7 @@ impl Connection {
 
     /// The pause that its refused calls have earned, if any. It is taken only once.
     pub fn take_pause(&self) -> Option<Pause> {
-        let (count, is_paying) =
-            (self.refusals.swap(0, Relaxed), self.serial.load(Relaxed) >= SUBMITTING);
+        let (count, is_paying) = (self.refusals.swap(0, Relaxed), self.has_submitted());
         (count > 0).then(|| Caller(self.payer().clone()).pause(count * CALL_CPU, is_paying))
     }
 
@@ -175,7 +180,7 @@ impl Connection {
         self.credential.get().unwrap_or(&self.stranger)
     }
 
-    fn is_authenticated(&self) -> bool {
+    pub fn is_authenticated(&self) -> bool {
         self.credential.get().is_some()
     }
 }
@@ -232,6 +237,8 @@ impl Connections {
 enum Owner {
     Credential(ClientId),
     Stranger(ClientId),
+    /// For a stranger's connections that have carried a submission.
+    PayingStranger(ClientId),
 }
 
 /// What ends each of an owner's connections, by serial number.
@@ -242,6 +249,7 @@ struct Table {
     owned: HashMap<Owner, Owned>,
     credentials: Ranking,
     strangers: Ranking,
+    paying_strangers: Ranking,
 }
 
 #[derive(Debug, Default)]
@@ -269,7 +277,7 @@ impl Rank {
 
 impl Table {
     fn count(&self) -> usize {
-        self.credentials.count + self.strangers.count
+        self.credentials.count + self.strangers.count + self.paying_strangers.count
     }
 
     fn insert(&mut self, owner: Owner, serial: u64, eviction: Arc<Notify>) {
@@ -281,8 +289,12 @@ impl Table {
     }
 
     fn evict_one(&mut self, strangers_kept: usize) {
-        let [credential, stranger] = [&self.credentials, &self.strangers].map(|it| it.ranks.last());
-        let victim = match self.strangers.count < strangers_kept {
+        // Among equals the larger kind gives way, so neither readers nor payers push out all the others.
+        let kinds = [&self.paying_strangers, &self.strangers];
+        let kind = kinds.iter().max_by_key(|it| (it.ranks.last().map(|it| it.count), it.count));
+        let (credential, stranger) =
+            (self.credentials.ranks.last(), kind.and_then(|it| it.ranks.last()));
+        let victim = match self.count() - self.credentials.count < strangers_kept {
             true => credential.or(stranger),
             false => stranger.or(credential),
         };
@@ -296,6 +308,7 @@ impl Table {
         let ranking = match owner {
             Owner::Credential(_) => &mut self.credentials,
             Owner::Stranger(_) => &mut self.strangers,
+            Owner::PayingStranger(_) => &mut self.paying_strangers,
         };
         if let Some(rank) = Rank::of(owner, &owned) {
             ranking.ranks.remove(&rank);
@@ -365,6 +378,24 @@ mod tests {
         let flood: Vec<_> = (0..1_000).map(|_| open("greedy")).collect();
         assert!(modest.evicted().now_or_never().is_none());
         assert!(flood[0].evicted().now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_strangers_reads_and_its_payments_cannot_push_each_other_out() {
+        for (host, flood_pays) in [(10, false), (10, true), (127, false), (127, true)] {
+            let (gate, mut table) = (Gate::for_test(&ApiConfig::default()), Connections::new(160));
+            let mut open = |port: u16, pays: bool| {
+                let connection = table.open(gate.stranger(([host, 0, 0, 1], port).into()));
+                if pays {
+                    connection.note_submission();
+                }
+                connection
+            };
+            let first = open(0, !flood_pays);
+            let flood: Vec<_> = (1..1_000).map(|port| open(port, flood_pays)).collect();
+            assert!(first.evicted().now_or_never().is_none());
+            assert!(flood[0].evicted().now_or_never().is_some());
+        }
     }
 
     #[test]

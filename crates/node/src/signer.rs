@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_protocol::{Epoch, EpochShare, Genesis, LinkKey, Share, Statement};
@@ -15,6 +15,9 @@ use crate::accepted_loss::LateRecall;
 use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::setup::{Custody, Seat};
+
+/// About what a signature takes on the signer's threads, which may share this machine.
+const SIGNATURE_CPU: Duration = Duration::from_micros(300);
 
 /// What is known of the signer.
 #[derive(Clone)]
@@ -119,8 +122,9 @@ impl Signer {
         });
     }
 
-    /// Signs an answer to a reader. It blocks.
+    /// Signs an answer to a reader. It blocks, and the reader pays for the signer's work.
     pub(crate) fn sign(&self, seat: &Seat, statement: &impl Statement) -> Option<EpochShare> {
+        tidewater_scheduler::charge_thread(SIGNATURE_CPU);
         let request = Request::Sign(vec![seat.committee.message(statement)]);
         let signature = self.ask(seat, Queue::Reads, request)?.into_signatures().pop()?;
         Some(EpochShare {

@@ -9,7 +9,7 @@
 //! | 3 | checks of peers' batches | the workers | 1/8 of the cores |
 //! | 4 | checks of new transfers | the workers | 1/8 |
 //! | 5 | checks of a backlog's commits | the workers | 1/8 |
-//! | 6 | clients' reads, and calls that are turned away | the API's threads, by [`Readers`] | 1/16 |
+//! | 6 | clients' reads, and calls that are turned away | the API's threads, by [`Readers`] | 1/16 each |
 //!
 //! Above its floor, work begins only on a core that nothing of a higher rank wants. Floors are
 //! counted in the time for which work holds a core, so they are true on a machine of any speed.
@@ -28,7 +28,7 @@ pub use priority::{Priority, charge_thread, thread_cpu_time};
 pub use readers::{Readers, Turn};
 pub use schedule::{Rank, Schedule, Shift};
 pub use turns::Turns;
-pub use waiting::Stage;
+pub use waiting::{SHORT_LINE, Stage};
 
 /// A floor saves up for this long, so that a little work of any rank never waits for a higher one.
 const FLOOR_BURST: Duration = Duration::from_millis(100);

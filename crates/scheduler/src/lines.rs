@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use tidewater_protocol::RateLimiter;
 
-use crate::FLOOR_BURST;
 use crate::waiting::Waiting;
+use crate::{FLOOR_BURST, Stage};
 
-/// Clients' reads are sure of one of this many parts of the cores. Each kind of peers' reads gets
-/// as much.
+/// Clients' reads are sure of one of this many parts of the cores. Their refused calls get as much,
+/// and so does each kind of peers' reads.
 pub const READ_PARTS: u32 = 16;
 /// Above their floor, reads get at most one of this many parts of the cores. The rest is for the
 /// threads that the scheduler does not see, and for reads that run on beyond their slices.
@@ -27,11 +27,17 @@ pub enum Party {
     Stranger(u64),
 }
 
-type LineId = Option<u64>;
+/// Refusals have lines and a floor of their own, so that a flood leaves as many answers as before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct LineId {
+    credential: Option<u64>,
+    is_for_refusals: bool,
+}
 
 impl Party {
-    fn line(self) -> LineId {
-        if let Self::Credential(id) = self { Some(id) } else { None }
+    fn line(self, stage: Stage) -> LineId {
+        let credential = if let Self::Credential(id) = self { Some(id) } else { None };
+        LineId { credential, is_for_refusals: stage == Stage::Refusal }
     }
 }
 
@@ -70,10 +76,10 @@ impl<Waiter> Lines<Waiter> {
         Self { cores, taken_cores: 0, lines, running, ceiling, serial: 0 }
     }
 
-    pub fn waiting_of(&mut self, party: Party) -> &mut Waiting<Waiter> {
+    pub fn waiting_of(&mut self, party: Party, stage: Stage) -> &mut Waiting<Waiter> {
         let floor = RateLimiter::of_time(FLOOR_BURST);
         let new = || Line { waiting: Waiting::new(), floor, serial: 0 };
-        &mut self.lines.entry(party.line()).or_insert_with(new).waiting
+        &mut self.lines.entry(party.line(stage)).or_insert_with(new).waiting
     }
 
     pub fn is_empty(&self) -> bool {
@@ -130,8 +136,9 @@ impl<Waiter> Lines<Waiter> {
                 || !line.floor.debt(now).is_zero()
                 || self.running.iter().any(|it| it.line == id)
         };
-        let others =
-            self.lines.iter().filter(|&(&id, line)| id != grant.line && is_sharing(id, line));
+        let others = (self.lines.iter())
+            .filter(|(id, _)| id.is_for_refusals == grant.line.is_for_refusals)
+            .filter(|&(&id, line)| id != grant.line && is_sharing(id, line));
         let cost = held * READ_PARTS * (1 + others.count() as u32) / self.cores.ceil() as u32;
         self.lines.get_mut(&grant.line).expect("it is kept").floor.spend_time(now, cost);
     }
@@ -149,7 +156,11 @@ mod tests {
         let (start, mut used) = (Instant::now(), vec![0.0; readers.len()]);
         let mut ends = Vec::<(Instant, Grant, usize)>::new();
         let ask = |lines: &mut Lines<usize>, reader: usize| {
-            lines.waiting_of(readers[reader].0).push(readers[reader].0, Stage::Answer, reader);
+            lines.waiting_of(readers[reader].0, Stage::Answer).push(
+                readers[reader].0,
+                Stage::Answer,
+                reader,
+            );
         };
         (0..readers.len()).for_each(|reader| ask(&mut lines, reader));
         for now in (0..1_000_000).map(|step| start + step * MILLISECOND / 10) {
@@ -211,18 +222,32 @@ mod tests {
     fn a_flood_holds_back_only_its_own_client() {
         let (mut lines, now, [greedy, modest]) =
             (busy(1.0), Instant::now(), [1, 2].map(Party::Credential));
-        (0..10_000).for_each(|_| lines.waiting_of(greedy).push(greedy, Stage::Answer, 0));
+        (0..10_000)
+            .for_each(|_| lines.waiting_of(greedy, Stage::Answer).push(greedy, Stage::Answer, 0));
         while let Some((grant, _)) = lines.begin(now) {
             lines.end(now, grant, MILLISECOND);
         }
-        lines.waiting_of(modest).push(modest, Stage::Answer, 1);
+        lines.waiting_of(modest, Stage::Answer).push(modest, Stage::Answer, 1);
         assert_eq!(lines.begin(now).map(|(_, reader)| reader), Some(1));
+    }
+
+    #[test]
+    fn refusals_take_nothing_from_the_floor_of_answers() {
+        let (mut lines, now, party) = (busy(1.0), Instant::now(), Party::Credential(1));
+        let turns = [Stage::Refusal, Stage::Answer].map(|stage| {
+            (0..100).for_each(|_| lines.waiting_of(party, stage).push(party, stage, 0));
+            let take = || lines.begin(now).map(|(grant, _)| lines.end(now, grant, MILLISECOND));
+            std::iter::from_fn(take).count()
+        });
+        assert_eq!(turns, [7, 7]);
     }
 
     #[test]
     fn a_read_that_hangs_gives_up_its_core_after_a_slice() {
         let (mut lines, now, party) = (Lines::new(1.0), Instant::now(), Party::Stranger(1));
-        (0..2).for_each(|read| lines.waiting_of(party).push(party, Stage::Answer, read));
+        (0..2).for_each(|read| {
+            lines.waiting_of(party, Stage::Answer).push(party, Stage::Answer, read)
+        });
         let begun = [now, now, now + SLICE].map(|now| lines.begin(now).map(|(_, read)| read));
         assert_eq!(begun, [Some(0), None, Some(1)]);
     }

@@ -13,7 +13,11 @@ use tokio::sync::{Notify, oneshot};
 use crate::lines::{Grant, Lines, SLICE};
 use crate::{Party, Stage};
 
-type Waiter = oneshot::Sender<Turn>;
+struct Waiter {
+    sender: oneshot::Sender<Turn>,
+    /// Its CPU time, if that is known beforehand.
+    price: Option<Duration>,
+}
 
 /// Hands out turns. Cheap to clone.
 #[derive(Clone)]
@@ -47,13 +51,28 @@ impl Readers {
 
     /// Takes a place in the party's line at once. Dropping the future gives it up.
     pub fn turn(&self, party: Party, stage: Stage) -> impl Future<Output = Turn> + Send + use<> {
-        let ((waiter, receiver), mut lines) = (oneshot::channel(), self.0.lines.lock());
-        lines.waiting_of(party).push(party, stage, waiter);
+        self.line_up(party, stage, None).turn()
+    }
+
+    /// The same for a turn that only pays for `cpu`. It ends as it is handed out, since on a busy
+    /// machine it takes many times longer to wake its holder.
+    pub fn pay(
+        &self,
+        party: Party,
+        stage: Stage,
+        cpu: Duration,
+    ) -> impl Future<Output = ()> + Send + use<> {
+        let place = self.line_up(party, stage, Some(cpu));
+        async { drop(place.turn().await) }
+    }
+
+    fn line_up(&self, party: Party, stage: Stage, price: Option<Duration>) -> Place {
+        let ((sender, receiver), mut lines) = (oneshot::channel(), self.0.lines.lock());
+        lines.waiting_of(party, stage).push(party, stage, Waiter { sender, price });
         if self.hand_out(lines) {
             self.0.waiting.notify_one();
         }
-        let place = Place { readers: self.clone(), party, stage, receiver: Some(receiver) };
-        place.turn()
+        Place { readers: self.clone(), party, stage, receiver: Some(receiver) }
     }
 
     /// Hands out the turns that only the passing of time makes due. Somebody must run this.
@@ -69,11 +88,13 @@ impl Readers {
     /// Says whether any read still waits.
     fn hand_out(&self, mut lines: MutexGuard<Lines<Waiter>>) -> bool {
         let now = Instant::now();
-        while let Some((grant, waiter)) = lines.begin(now) {
-            let turn = Turn { readers: Some(self.clone()), grant, cpu: Duration::ZERO };
-            if let Err(mut unwanted) = waiter.send(turn) {
+        while let Some((grant, Waiter { sender, price })) = lines.begin(now) {
+            let readers = price.is_none().then(|| self.clone());
+            if let Err(mut unwanted) = sender.send(Turn { readers, grant, cpu: Duration::ZERO }) {
                 unwanted.readers = None;
                 lines.end(now, grant, Duration::ZERO);
+            } else if let Some(cpu) = price {
+                lines.end(now, grant, cpu);
             }
         }
         !lines.is_empty()
@@ -104,8 +125,8 @@ impl Drop for Place {
         receiver.close();
         let mut lines = self.readers.0.lines.lock();
         lines
-            .waiting_of(self.party)
-            .retain_of(self.party, self.stage, |waiter| !waiter.is_closed());
+            .waiting_of(self.party, self.stage)
+            .retain_of(self.party, self.stage, |waiter| !waiter.sender.is_closed());
         // A turn that has just come takes the lock when it is dropped.
         drop(lines);
     }

@@ -1,18 +1,25 @@
 //! Who is next in one line: parties take turns, and so do the stages of each party.
 //!
 //! A client may have thousands of calls waiting, and only a few reads. In a single queue the calls
-//! would get nearly every turn, and nearly none would be answered.
+//! would get nearly every turn, and nearly none would be answered. The same goes for thousands
+//! of strangers with one call each, so a call that has just begun is answered before another begins.
 
 use std::collections::{HashMap, VecDeque};
+use std::hash::{DefaultHasher, Hasher};
 
 use crate::{Party, Turns};
+
+/// So many waiting calls, or strangers, are no backlog.
+pub const SHORT_LINE: usize = 64;
 
 /// What a turn is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Stage {
     /// Beginning a call.
     Call,
-    /// Reading or writing the answer of a call that has begun.
+    /// One of the first few steps of a call that has just begun. It goes ahead of all others.
+    FirstSteps,
+    /// Any later reading or writing of an answer.
     Answer,
     /// Paying for calls that were turned away or cancelled.
     Refusal,
@@ -22,24 +29,33 @@ pub(crate) struct Waiting<Waiter> {
     /// Holds only parties that wait.
     stages: HashMap<Party, Turns<Stage, Waiter>>,
     order: VecDeque<Party>,
+    first_steps: Turns<Party, Waiter>,
+    draws: DefaultHasher,
 }
 
 impl<Waiter> Waiting<Waiter> {
     pub fn new() -> Self {
-        Self { stages: HashMap::new(), order: VecDeque::new() }
+        let (stages, order, first_steps, draws) = Default::default();
+        Self { stages, order, first_steps, draws }
     }
 
     pub fn push(&mut self, party: Party, stage: Stage, waiter: Waiter) {
+        if stage == Stage::FirstSteps {
+            return self.first_steps.push(party, waiter);
+        }
         let stages = self.stages.entry(party).or_default();
         self.order.extend(stages.is_empty().then_some(party));
         stages.push(stage, waiter);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.order.is_empty()
+        self.order.is_empty() && self.first_steps.is_empty()
     }
 
     pub fn retain_of(&mut self, party: Party, stage: Stage, is_kept: impl FnMut(&Waiter) -> bool) {
+        if stage == Stage::FirstSteps {
+            return self.first_steps.retain_of(party, is_kept);
+        }
         let Some(stages) = self.stages.get_mut(&party) else { return };
         stages.retain_of(stage, is_kept);
         if stages.is_empty() {
@@ -49,7 +65,10 @@ impl<Waiter> Waiting<Waiter> {
     }
 
     pub fn pop(&mut self) -> Option<Waiter> {
-        let party = self.order.pop_front()?;
+        if let Some(waiter) = self.first_steps.pop() {
+            return Some(waiter);
+        }
+        let party = self.next_party()?;
         let stages = self.stages.get_mut(&party).expect("whoever has a turn waits");
         let waiter = stages.pop();
         if stages.is_empty() {
@@ -58,6 +77,15 @@ impl<Waiter> Waiting<Waiter> {
             self.order.push_back(party);
         }
         waiter
+    }
+
+    /// A long line draws lots. Its first is about to give up, and a newcomer would never get there.
+    fn next_party(&mut self) -> Option<Party> {
+        if self.order.len() <= SHORT_LINE {
+            return self.order.pop_front();
+        }
+        self.draws.write_u8(0);
+        self.order.swap_remove_back(self.draws.finish() as usize % self.order.len())
     }
 }
 
@@ -75,5 +103,26 @@ mod tests {
         let served = Vec::from_iter(std::iter::from_fn(|| waiting.pop()));
         assert_eq!(served, [greedy, modest].repeat(3));
         assert!(waiting.stages.is_empty());
+    }
+
+    fn crowd() -> Waiting<u64> {
+        let mut waiting = Waiting::new();
+        (0..1_000).for_each(|id| waiting.push(Party::Stranger(id), Stage::Call, id));
+        waiting
+    }
+
+    #[test]
+    fn a_call_that_has_begun_does_not_wait_behind_a_crowd_again() {
+        let mut waiting = crowd();
+        let begun = waiting.pop().unwrap();
+        waiting.push(Party::Stranger(begun), Stage::FirstSteps, begun);
+        assert_eq!(waiting.pop(), Some(begun));
+    }
+
+    #[test]
+    fn the_last_of_a_crowd_have_the_same_chance_as_the_first() {
+        let mut waiting = crowd();
+        let latecomers = (0..200).filter(|_| waiting.pop() >= Some(500)).count();
+        assert!((60..140).contains(&latecomers), "{latecomers}");
     }
 }

@@ -4,6 +4,7 @@
 //! busy, and all strangers together a few more. Each read begins by a turn from the scheduler.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
@@ -21,8 +22,8 @@ pub(crate) const CALL_CPU: Duration = Duration::from_micros(100);
 const LONGEST_PAYERS_PAUSE: Duration = Duration::from_millis(500);
 /// The longest wait in a long line. A call passes up to three lines, and must still be wanted at the end.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// A client with no more calls waiting is never refused for their wait, since it has no backlog to shed.
-const SHORT_LINE: usize = 64;
+/// The turns that a small call needs: a read, another once the validator is current, and the writing.
+const FIRST_STEPS: usize = 3;
 
 /// Ends when a connection or a stream may be read again.
 pub(crate) type Pause = BoxFuture<'static, ()>;
@@ -90,7 +91,9 @@ impl Caller {
 
     /// Waits for the turn in which a call begins.
     pub(super) async fn begin(&self) -> Result<(), Unavailable> {
-        self.in_time(self.turn(Stage::Call)).await.map(|turn| turn.end(CALL_CPU))
+        self.in_time(self.0.readers.pay(self.party(), Stage::Call, CALL_CPU)).await?;
+        self.0.first_steps.store(FIRST_STEPS, Relaxed);
+        Ok(())
     }
 
     async fn thread(&self, threads: Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Unavailable> {
@@ -101,10 +104,10 @@ impl Caller {
     /// timeout, and each call is served just as its client gives up.
     async fn in_time<T>(&self, line: impl Future<Output = T>) -> Result<T, Unavailable> {
         let overdue = async {
-            let waiting = self.0.waiting.clone();
+            let wait = self.0.backlog.join();
             loop {
                 tokio::time::sleep(LONGEST_WAIT).await;
-                if Arc::strong_count(&waiting) - 1 > SHORT_LINE {
+                if wait.is_in_long_line() {
                     return Unavailable::Busy;
                 }
             }
@@ -116,15 +119,19 @@ impl Caller {
         }
     }
 
-    fn turn(&self, stage: Stage) -> impl Future<Output = Turn> + use<> {
+    fn party(&self) -> Party {
         let party = if self.has_credential() { Party::Credential } else { Party::Stranger };
-        self.0.readers.turn(party(self.0.id.0), stage)
+        party(self.0.id.0)
+    }
+
+    fn turn(&self) -> impl Future<Output = Turn> + use<> {
+        let first = self.0.first_steps.try_update(Relaxed, Relaxed, |left| left.checked_sub(1));
+        self.0.readers.turn(self.party(), first.map_or(Stage::Answer, |_| Stage::FirstSteps))
     }
 
     /// Pays for work that was turned away. Its client asks again, so refusing alone saves nothing.
     pub(crate) fn pause(&self, cpu: Duration, carries_payments: bool) -> Pause {
-        let turn = self.turn(Stage::Refusal);
-        let paid = async move { turn.await.end(cpu) };
+        let paid = self.0.readers.pay(self.party(), Stage::Refusal, cpu);
         match carries_payments && self.has_credential() {
             true => Box::pin(async { _ = tokio::time::timeout(LONGEST_PAYERS_PAUSE, paid).await }),
             false => Box::pin(paid),
@@ -136,7 +143,7 @@ impl Caller {
         permits: Vec<OwnedSemaphorePermit>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Unavailable> {
-        let (account, turn) = (self.0.clone(), self.turn(Stage::Answer).await);
+        let (account, turn) = (self.0.clone(), self.turn().await);
         let running = tokio::task::spawn_blocking(move || {
             let (_until_done, started, cpu_before) = (permits, Instant::now(), thread_cpu_time());
             let outcome = work();
@@ -158,6 +165,7 @@ impl Caller {
 mod tests {
     use futures_util::FutureExt;
     use futures_util::future::join_all;
+    use tidewater_scheduler::SHORT_LINE;
 
     use super::*;
 
@@ -165,7 +173,7 @@ mod tests {
     async fn starved() -> Caller {
         let caller = Caller::local();
         caller.0.readers.set_taken_cores(CREDENTIAL_READ_THREADS);
-        caller.turn(Stage::Answer).await.end(Duration::from_secs(10_000));
+        caller.turn().await.end(Duration::from_secs(10_000));
         caller
     }
 

@@ -62,6 +62,9 @@ impl Door {
             if connection.lacks_credential() {
                 return Err(CallError::OverLimit(super::MAX_CONNECTION_WAIT));
             }
+            if is_submission(head) && !connection.is_authenticated() {
+                connection.note_submission();
+            }
             return connection.begin_strangers_call();
         };
         let token = header.as_bytes().split_at_checked("bearer ".len());

@@ -9,6 +9,7 @@
 //! Work is charged in small pieces, and each piece waits until its sender owes nothing. So one
 //! stranger takes from the shared quota no faster than its own refills.
 
+mod backlog;
 mod caller;
 mod crowd;
 mod door;
@@ -28,6 +29,7 @@ use sha2::{Digest, Sha256};
 use tidewater_scheduler::Readers;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
+use self::backlog::Backlog;
 pub use self::caller::Caller;
 pub(crate) use self::caller::{CALL_CPU, Pause};
 pub(crate) use self::door::Door;
@@ -74,6 +76,7 @@ pub(crate) struct Gate {
     strangers: Mutex<HashMap<SocketAddr, Arc<Account>>>,
     stranger_limits: Limits,
     all_strangers: Arc<Mutex<Quota>>,
+    strangers_backlog: Backlog,
     max_strangers: usize,
     /// Each connection from loopback is a stranger, but none may leave this debt behind.
     loopbacks_bad_submissions: Arc<AtomicUsize>,
@@ -96,6 +99,7 @@ impl Gate {
             strangers: Mutex::default(),
             stranger_limits,
             all_strangers: Arc::new(Mutex::new(all_strangers.shared())),
+            strangers_backlog: Backlog::default(),
             max_strangers: 2 * config.max_connections,
             sweep_at: AtomicUsize::new(0),
             loopbacks_bad_submissions: Arc::default(),
@@ -123,9 +127,10 @@ impl Gate {
                 shared,
                 &self.readers,
             );
+            let fresh = Arc::get_mut(&mut account).expect("it is new");
+            fresh.backlog = self.strangers_backlog.of_another();
             if address.ip().to_canonical().is_loopback() {
-                Arc::get_mut(&mut account).expect("it is new").bad_submissions =
-                    self.loopbacks_bad_submissions.clone();
+                fresh.bad_submissions = self.loopbacks_bad_submissions.clone();
             }
             account
         };
@@ -151,8 +156,9 @@ pub(crate) struct Account {
     shared: Option<Arc<Mutex<Quota>>>,
     readers: Readers,
     sure_calls: Arc<Semaphore>,
-    /// Each call that waits in a line holds a clone.
-    waiting: Arc<()>,
+    backlog: Backlog,
+    /// How many more turns go ahead of others, since a call of its own has begun.
+    first_steps: AtomicUsize,
     /// For each of a stranger's, one later submission waits for a turn, on whichever connection.
     bad_submissions: Arc<AtomicUsize>,
     /// Ends a stranger's calls and connections, when another needs what it holds.
@@ -178,7 +184,8 @@ impl Account {
             shared,
             readers: readers.clone(),
             sure_calls: Arc::new(Semaphore::new(SURE_CALLS)),
-            waiting: Arc::default(),
+            backlog: Backlog::default(),
+            first_steps: AtomicUsize::new(0),
             bad_submissions: Arc::default(),
             eviction: Arc::default(),
         })
