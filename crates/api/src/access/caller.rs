@@ -11,11 +11,13 @@ use futures_util::future::BoxFuture;
 use tidewater_scheduler::{Party, Readers, Stage, Turn, thread_cpu_time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{Account, CREDENTIAL_READ_THREADS};
+use super::{ALL_STRANGERS_READ_THREADS, Account, CREDENTIAL_READ_THREADS};
 use crate::{ClientId, Limits, Unavailable};
 
 /// Keeping a thread for this long costs as much as one read.
 const TIME_PER_READ: Duration = Duration::from_millis(1);
+/// While the strangers have threads to spare, waiting on one costs so many times less.
+const SPARE_THREAD_DISCOUNT: u32 = 5;
 /// About what it takes to receive a small request and to answer it.
 pub(crate) const CALL_CPU: Duration = Duration::from_micros(100);
 /// The longest that a credential's payments wait because its other work was turned away.
@@ -144,14 +146,26 @@ impl Caller {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Unavailable> {
         let (account, turn) = (self.0.clone(), self.turn().await);
+        let crowdings = account.shared.as_ref().map(|all| {
+            let mut all = all.lock();
+            let (before, free) = (all.crowdings, all.read_threads.available_permits());
+            all.crowdings += u64::from(2 * free < ALL_STRANGERS_READ_THREADS);
+            before
+        });
         let running = tokio::task::spawn_blocking(move || {
             let (_until_done, started, cpu_before) = (permits, Instant::now(), thread_cpu_time());
             let outcome = work();
-            turn.end(thread_cpu_time() - cpu_before);
+            let cpu = thread_cpu_time() - cpu_before;
+            turn.end(cpu);
+            let mut charged = started.elapsed();
+            if account.shared.as_ref().is_some_and(|all| Some(all.lock().crowdings) == crowdings) {
+                charged -= charged.saturating_sub(cpu) * (SPARE_THREAD_DISCOUNT - 1)
+                    / SPARE_THREAD_DISCOUNT;
+            }
             // Only its own quota pays, so that one slow read cannot put all strangers in debt.
             let reads = &mut account.own.lock().reads;
             reads.available(Instant::now());
-            reads.take(started.elapsed().div_duration_f64(TIME_PER_READ) as usize);
+            reads.take(charged.div_duration_f64(TIME_PER_READ) as usize);
             outcome
         });
         running.await.map_err(|error| match error.is_cancelled() {
@@ -168,6 +182,8 @@ mod tests {
     use tidewater_scheduler::SHORT_LINE;
 
     use super::*;
+    use crate::ApiConfig;
+    use crate::access::Gate;
 
     /// No core is idle, and its floor is used up for hours.
     async fn starved() -> Caller {
@@ -213,19 +229,34 @@ mod tests {
         );
     }
 
+    fn strangers(count: u8) -> Vec<Caller> {
+        let gate =
+            Gate::for_test(&ApiConfig { anonymous: Some(Limits::STRANGER), ..Default::default() });
+        (0..count).map(|host| Caller(gate.stranger(([10, 0, 0, host], 1).into()))).collect()
+    }
+
     /// A page of coded history waits for peers like this.
     #[tokio::test]
     async fn a_stranger_owes_no_longer_for_a_read_than_that_has_waited() {
-        let caller = Caller(Account::new(b"stranger", Limits::STRANGER, None, &Readers::new(1.0)));
-        let began = Instant::now();
+        let (caller, began) = (&strangers(1)[0], Instant::now());
         caller.read(|| std::thread::sleep(Duration::from_secs(1))).await.unwrap();
         let debt = caller.0.own.lock().reads.wait_for(1);
-        tidewater_testkit::expect_failure("known-35", "its next page waits", || {
-            assert!(
-                debt <= began.elapsed().min(Duration::from_secs(3)),
-                "its next page waits for {debt:?}"
-            );
+        assert!(
+            debt <= began.elapsed().min(Duration::from_secs(3)),
+            "its next page waits for {debt:?}"
+        );
+    }
+
+    #[tokio::test]
+    async fn strangers_that_keep_most_threads_together_all_pay_in_full() {
+        let (crowd, all_run) = (strangers(9), Arc::new(std::sync::Barrier::new(9)));
+        let reads = crowd.iter().map(async |caller| {
+            let all_run = all_run.clone();
+            let read = move || (all_run.wait(), std::thread::sleep(Duration::from_secs(1)));
+            caller.read(read).await.unwrap();
+            assert!(caller.0.own.lock().reads.wait_for(1) >= Duration::from_secs(4));
         });
+        join_all(reads).await;
     }
 
     #[test]

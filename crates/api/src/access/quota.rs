@@ -47,6 +47,8 @@ pub(super) struct Quota {
     pub read_places: Arc<Semaphore>,
     /// One permit for each read that may run at once.
     pub read_threads: Arc<Semaphore>,
+    /// How often a read has begun that left under half of [`Self::read_threads`] free.
+    pub crowdings: u64,
     /// One permit for each answer that may be written out at once.
     pub write_threads: Arc<Semaphore>,
     held: Held,
@@ -70,6 +72,7 @@ impl Quota {
             overhead: of_units(overhead_per_s.max(1)),
             read_places: Arc::new(Semaphore::new(read_places)),
             read_threads: Arc::new(Semaphore::new(read_threads)),
+            crowdings: 0,
             write_threads: Arc::new(Semaphore::new(WRITE_THREADS)),
             held: Held::default(),
             crowd: None,
