@@ -6,7 +6,6 @@ from contextlib import ExitStack
 from functools import partial
 
 import pytest
-from expected_failure import expect_failure
 from test_one_liar import server, truth
 
 from tidewater import Client, Endpoint, Unavailable
@@ -43,5 +42,4 @@ def test_one_liar_does_not_choose_how_long_a_failing_read_takes(localnet):
 
 def test_nor_how_long_a_failing_statement_takes(localnet):
     waited_s = wait_for_the_liar_s(localnet, "statement")
-    with expect_failure("known-30", "it waited as long as the liar asked"):
-        assert waited_s < WAIT_S, "it waited as long as the liar asked"
+    assert waited_s < WAIT_S, "it waited as long as the liar asked"

@@ -17,6 +17,8 @@ use crate::{ReadError, Validator};
 
 /// No more counts as verifying, since a liar can keep the client decoding what it then throws away.
 const MOST_PER_RECORD: Duration = Duration::from_millis(200);
+/// Once at most f validators are left, they may all be liars. So many turns without a record then end the read.
+const LAST_CHANCES: u32 = 2;
 
 /// The first good answer. Whoever gave it is asked first the next time. `ask` adds each record that
 /// it has verified to `records`.
@@ -33,8 +35,8 @@ where
     line.sort_by_key(|it| Some(it.member) != winner);
     let mut unasked = line.into_iter().map(|it| ask(it).map(|answer| (it.member, answer)));
     let (mut asking, mut wanted) = (FuturesUnordered::new(), 1);
-    let mut last_error = ReadError::Unconfirmed;
-    while !directory.has_ended(roster) {
+    let (mut last_error, mut idle_turns) = (ReadError::Unconfirmed, 0);
+    while !directory.has_ended(roster) && idle_turns < LAST_CHANCES {
         asking.extend(unasked.by_ref().take(wanted - asking.len()));
         match with_busy_time(tokio::time::timeout(TURN, asking.next())).await {
             (Ok(Some((member, Ok(answer)))), _) => {
@@ -43,8 +45,14 @@ where
             }
             (Ok(Some((_, Err(error)))), _) => last_error = error,
             (Ok(None), _) => break,
-            (Err(_), busy) if busy.min(MOST_PER_RECORD * records.swap(0, Relaxed)) > TURN / 2 => {}
-            (Err(_), _) => wanted = roster.committee.one_honest().min(wanted + 1),
+            (Err(_), busy) => {
+                let count = records.swap(0, Relaxed);
+                let may_all_lie = unasked.len() == 0 && 3 * asking.len() < roster.validators.len();
+                idle_turns = if may_all_lie && count == 0 { idle_turns + 1 } else { 0 };
+                if busy.min(MOST_PER_RECORD * count) <= TURN / 2 {
+                    wanted = roster.committee.one_honest().min(wanted + 1);
+                }
+            }
         }
     }
     Err(last_error)
@@ -85,5 +93,23 @@ mod tests {
         };
         let winner = race(client.directory(), &roster, &records, ask).await;
         assert_ne!(winner.unwrap(), liar);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_validator_is_waited_for_only_while_it_brings_records() {
+        let network = Network::of(TestNetwork::new(4).committee);
+        let client = Client::new(network, ClientConfig::new(Vec::new())).unwrap();
+        let (roster, records) = (client.directory().roster(), AtomicU32::new(0));
+        for count in [0, 1] {
+            let ask = async |validator: &Validator| {
+                (validator.index.0 == 0).then_some(()).ok_or(ReadError::Timeout)?;
+                for _ in 0..20 {
+                    tokio::time::sleep(TURN * 3 / 2).await;
+                    records.fetch_add(count, Relaxed);
+                }
+                Ok(())
+            };
+            assert_eq!(race(client.directory(), &roster, &records, ask).await.is_ok(), count > 0);
+        }
     }
 }

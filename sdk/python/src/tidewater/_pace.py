@@ -15,6 +15,9 @@ from .errors import TidewaterError, Unavailable
 T = TypeVar("T")
 
 _RACE_PATIENCE_S = 2
+# Once at most f validators are left, they may all be liars. So many such waits without a record
+# then end the read.
+_LAST_CHANCES = 2
 # A record that is this old when it comes is late. A validator's pace is judged each time that it
 # has been waited for this long for late records.
 _LOG_PATIENCE_S = 3
@@ -31,6 +34,7 @@ class Race:
 
     def __init__(self, roster: Roster) -> None:
         self._roster, self._busy_s, self._is_over = roster, 0.0, threading.Event()
+        self._idle_waits = 0
 
     def run(self, ask: Callable[[Connection, "Race"], T]) -> T:
         """The first good answer. Whoever was started earlier, and has lost, goes to the back."""
@@ -39,7 +43,7 @@ class Race:
         unasked, threads = list(line), ThreadPoolExecutor(len(line), initializer=enlist)
         asking: dict[Future[T], Connection] = {}
         try:
-            while unasked or asking:
+            while (unasked or asking) and self._idle_waits < _LAST_CHANCES:
                 while unasked and len(asking) < wanted:
                     connection = unasked.pop(0)
                     answer = threads.submit(self._roster.ask, lambda it: ask(it, self), connection)
@@ -48,6 +52,8 @@ class Race:
                 done, _ = wait(asking, _RACE_PATIENCE_S, FIRST_COMPLETED)
                 if not done and self._busy_s < _RACE_PATIENCE_S / 2:
                     wanted = min(wanted + 1, self._roster.epochs.newest.one_honest)
+                if not done and not unasked and 3 * len(asking) < len(line):
+                    self._idle_waits += 1
                 for answer in done:
                     connection = asking.pop(answer)
                     if not isinstance(error := answer.exception(), TidewaterError):
@@ -68,6 +74,7 @@ class Race:
         began = time.thread_time()
         yield
         self._busy_s += time.thread_time() - began
+        self._idle_waits = 0
 
 
 class _Lost(Exception):

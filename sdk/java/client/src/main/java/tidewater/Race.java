@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -20,8 +21,14 @@ final class Race {
   private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
   /** No more of a record's time counts as verifying, since a liar can make one slow to read. */
   private static final long MOST_PER_RECORD_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  /**
+   * Once at most f validators are left, they may all be liars. So many waits without a record then
+   * end the read.
+   */
+  private static final int LAST_CHANCES = 2;
 
   private final Roster roster;
+  private final AtomicInteger idleWaits = new AtomicInteger();
   private final AtomicLong busyNs = new AtomicLong();
   private final CountDownLatch over = new CountDownLatch(1);
 
@@ -51,6 +58,10 @@ final class Race {
         busyNs.set(0);
         Future<Finish<T>> next = finishes.poll(PATIENCE_NS, TimeUnit.NANOSECONDS);
         if (next == null) {
+          boolean mayAllLie = unasked.isEmpty() && 3 * asking < line.size();
+          if (mayAllLie && idleWaits.incrementAndGet() == LAST_CHANCES) {
+            break;
+          }
           boolean hasRoom = wanted < roster.epochs.newest().oneHonest();
           wanted += hasRoom && busyNs.get() < PATIENCE_NS / 2 ? 1 : 0;
           continue;
@@ -78,6 +89,7 @@ final class Race {
     long began = System.nanoTime();
     T result = work.ask(connection);
     busyNs.addAndGet(Math.min(System.nanoTime() - began, MOST_PER_RECORD_NS));
+    idleWaits.set(0);
     return result;
   }
 }
