@@ -171,8 +171,8 @@ fn log_start(config: &NodeConfig, parts: &Parts) {
     );
 }
 
-/// Plans for the newest configuration in the data folder. Only that of genesis must fit: a network
-/// that has amended itself beyond our setting still needs us.
+/// Plans for the newest configuration in the data folder. The setting must fit that one or that of
+/// genesis: a network that has amended itself beyond our setting still needs us.
 fn plan_memory(
     disk: &Arc<dyn Disk>,
     identity: &Identity,
@@ -180,13 +180,13 @@ fn plan_memory(
     accounts: usize,
 ) -> Result<MemoryPlan, NodeError> {
     let secret = identity.keyring.first().storage_secret();
-    if let Some(newest) = Store::newest_handover(disk.clone(), identity.of_folder(), &secret)? {
-        return Ok(MemoryPlan::fit(config, &newest.statement.configuration, accounts));
-    }
+    let newest = Store::newest_handover(disk.clone(), identity.of_folder(), &secret)?;
     let founding = identity.founders.configuration();
-    let memory = MemoryPlan::fit(config, founding, accounts);
-    if config.trusted_handovers.is_none() {
-        memory.check_start(founding)?;
+    let current = newest.as_ref().map_or(founding, |it| &it.statement.configuration);
+    let memory = MemoryPlan::fit(config, current, accounts);
+    let is_known = newest.is_some() || config.trusted_handovers.is_none();
+    if is_known && MemoryPlan::fit(config, founding, accounts).check(founding).is_err() {
+        memory.check(current)?;
     }
     Ok(memory)
 }

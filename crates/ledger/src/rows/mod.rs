@@ -206,6 +206,17 @@ mod tests {
         index.find(index.hash(&key(number)), |row| *rows.key(row) == key(number))
     }
 
+    /// The table has a byte beside each place, and keeps an eighth of them free.
+    #[test]
+    fn a_busy_account_takes_at_most_48_bytes_more() {
+        let mut busy = BusyAccounts::default();
+        for offset in 0..SLICE_ROWS as u32 {
+            busy.insert(offset, Busy::zeroed());
+            let size_bytes = busy.capacity() * 8 / 7 * (size_of::<(u32, Busy)>() + 1);
+            assert!(size_bytes <= 48 * busy.len() + 100, "at {offset}");
+        }
+    }
+
     #[test]
     fn an_account_takes_at_most_50_bytes_and_is_found_all_through_growth_and_undoing() {
         let mut rows = Rows::zeroed(0);

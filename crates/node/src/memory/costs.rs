@@ -20,6 +20,8 @@ const PROGRAM_BYTES: u64 = 160 * MIB;
 
 /// Its row, and its share of the index.
 const ACCOUNT_BYTES: u64 = 50;
+/// The rest of a busy account, in a table that is at least 7/16 full. Anybody can make any account busy.
+const BUSY_ACCOUNT_BYTES: u64 = 48;
 /// A wallet's settings with one freeze, and their index.
 const SETTINGS_BYTES: u64 = 208;
 /// A hold of one leg, its index, and its account's total. Further legs take less.
@@ -96,7 +98,7 @@ fn accounts_bytes(configuration: &Configuration, opening_accounts: u64) -> u64 {
         None => accounts,
     };
     let holds = currencies * configuration.most_held_legs();
-    ACCOUNT_BYTES * accounts + SETTINGS_BYTES * settings + HOLD_BYTES * holds
+    (ACCOUNT_BYTES + BUSY_ACCOUNT_BYTES) * accounts + SETTINGS_BYTES * settings + HOLD_BYTES * holds
 }
 
 /// The most that recent transfers take in any epoch whose ids may live at `now`. A handover frees none.

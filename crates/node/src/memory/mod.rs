@@ -9,7 +9,6 @@ mod costs;
 mod sizes;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_protocol::{Configuration, Epochs, Genesis, Timestamp};
 use tidewater_validator::DisseminationConfig;
@@ -160,14 +159,6 @@ impl MemoryPlan {
         })
     }
 
-    /// The same, but a setting need not have room for claims: they fill it only if claiming
-    /// payments use up every rate cap. [`Self::for_epoch`] logs the lack.
-    pub(crate) fn check_start(&self, configuration: &Configuration) -> Result<(), NodeError> {
-        let claims_mib = costs::claims_bytes(configuration, Duration::ZERO).div_ceil(MIB);
-        let can_start = self.total_mib() <= self.bound_bytes / MIB + claims_mib;
-        if can_start { Ok(()) } else { self.check(configuration) }
-    }
-
     /// Guests come before generosity, since a change of members waits for them.
     fn best(needs: &Arc<Needs>, guests: usize, kept: Option<DisseminationConfig>) -> Self {
         let has_room = |guests: &usize| Self::with(needs, 0.0, *guests, kept).fits();
@@ -221,6 +212,8 @@ impl Needs {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tidewater_protocol::{AddedParameter, Handover};
     use tidewater_testkit::{START, TestNetwork};
 
@@ -342,30 +335,22 @@ mod tests {
     }
 
     #[test]
-    fn a_setting_without_room_for_claims_still_starts() {
-        let (mut config, configuration) =
-            (NodeConfig::default(), TestNetwork::new(4).genesis.configuration());
-        let least_mib = MemoryPlan::least_mib_in(&config, &configuration, 0);
-        let claims_mib = costs::claims_bytes(&configuration, Duration::ZERO) / MIB;
-        let starts = |lacking_mib| {
-            config.resources.memory_mib = least_mib - lacking_mib;
-            MemoryPlan::fit(&config, &configuration, 0).check_start(&configuration).is_ok()
-        };
-        assert_eq!([claims_mib, claims_mib + 2].map(starts), [true, false]);
-    }
-
-    #[test]
     fn the_plan_of_a_validator_that_starts_is_within_its_bound() {
         let (mut config, configuration) =
             (NodeConfig::default(), TestNetwork::new(4).genesis.configuration());
         config.resources.memory_mib = MemoryPlan::least_mib_in(&config, &configuration, 0)
             - costs::claims_bytes(&configuration, Duration::ZERO) / MIB;
         let plan = MemoryPlan::fit(&config, &configuration, 0);
-        let starts = plan.check_start(&configuration).is_ok();
+        let starts = plan.check(&configuration).is_ok();
         let over_mib = plan.total_mib().saturating_sub(config.resources.memory_mib);
-        tidewater_testkit::expect_failure("known-36", "MiB over its bound", || {
-            assert!(!starts || over_mib == 0, "it plans {over_mib} MiB over its bound");
-        });
+        assert!(!starts || over_mib == 0, "it plans {over_mib} MiB over its bound");
+    }
+
+    #[test]
+    fn the_bound_has_room_for_every_account_to_be_busy() {
+        let mut genesis = TestNetwork::new(4).genesis;
+        genesis.parameters.max_new_accounts = 1_000_000_000;
+        assert!(fit(0, &genesis).unwrap().bound_bytes >= 2_004_000_000 * (50 + 48 + 208));
     }
 
     /// A list of empty blocks takes 2.33 times its bytes.

@@ -20,7 +20,8 @@ const LEAST_CHUNK_BYTES: u64 = 1 << 20;
 const SLICE_BYTES: u64 = 4 << 20;
 /// A step may come this late without slowing the round.
 const SLACK: Duration = Duration::from_secs(1);
-/// After a start, and after a round.
+/// After a start, and the least from the beginning of one round to that of the next. A rest after
+/// every round would make the requests of an hour depend on the length of history.
 const REST: Duration = Duration::from_secs(60);
 /// A round is paced to take this share of the greatest age, which leaves time for stops and outages.
 const ROUNDS_PER_MAX_AGE: u32 = 3;
@@ -54,6 +55,8 @@ pub struct Scrubber {
     slices: Option<Slices>,
     /// `None` before the first step.
     next_at: Option<Duration>,
+    /// When it took its first cut of this round.
+    began_at: Option<Duration>,
 }
 
 /// Every copy of one chunk.
@@ -94,6 +97,7 @@ impl Scrubber {
             claimed: None,
             slices: None,
             next_at: None,
+            began_at: None,
         }
     }
 
@@ -116,9 +120,11 @@ impl Scrubber {
             self.slices = self.claimed.and_then(|number| Slices::of(&self.shared, number));
         }
         let Some(number) = self.claimed else {
-            *next_at = now + rest;
+            *next_at =
+                self.began_at.take().map_or(now + SLACK.min(rest), |began_at| began_at + rest);
             return Ok(false);
         };
+        self.began_at.get_or_insert(now);
         let pause_for = |id: FileId| {
             let at_leisure = id.size_bytes.max(LEAST_CHUNK_BYTES) as f64 / BYTES_PER_S;
             Duration::from_secs_f64(at_leisure).min(round.div_f64(count as f64)) * self.readers

@@ -126,6 +126,18 @@ fn w15_the_scrub_finds_within_its_age_what_nobody_reads_and_a_restart_remembers_
     }
 }
 
+/// With so many readers, each takes 16 s for a chunk, and a round outlasts the rest.
+#[test]
+fn w8_the_scrub_reads_no_more_in_an_hour_as_history_grows() {
+    let history = History::new();
+    let [early, late] = [BLOCKS / 2, BLOCKS].map(|blocks| {
+        let rig = Rig::at(&history, blocks);
+        let mut scrubber = rig.replica.keeper.scrubber(128);
+        (0..3_600).filter(|&second| scrubber.step(Duration::from_secs(second)).unwrap()).count()
+    });
+    assert!(early > 100 && late <= early * 103 / 100, "{early} chunks, and then {late}");
+}
+
 #[test]
 fn w10_the_scrub_has_the_archived_copy_of_a_local_chunk_replaced_too() {
     let history = History::new();
