@@ -21,6 +21,8 @@ pub struct Options {
     /// Execution runs ahead of any number of unfinished cuts while their blocks weigh less (E13). The
     /// default is four of the smallest cuts, and every memory plan has room for five.
     pub unfinished_weight: u64,
+    /// Whether a coded chunk's copies stay until its deadlines have passed, which can take ten minutes (X4).
+    pub copies_outlast_deadlines: bool,
     /// The scrub reads all history at least once in this time (W15).
     pub max_scrub_age: Duration,
     /// How many threads a start reads with. With one, it reads in a fixed order.
@@ -39,6 +41,7 @@ impl Default for Options {
             kept_segments: 4,
             history_per_checkpoint: 50,
             unfinished_weight: 120_000,
+            copies_outlast_deadlines: true,
             max_scrub_age: Duration::from_secs(30 * 24 * 3_600),
             start_threads: 1,
             secret: [0; 32],
@@ -53,7 +56,8 @@ impl Options {
         pool.expect("a start can make threads").install(work)
     }
 
-    /// Sizes so small that a short test or simulation closes segments, misses the cache and waits for cuts.
+    /// Sizes so small that a short test or simulation closes segments, misses the cache, waits for cuts
+    /// and drops copies.
     pub fn tiny() -> Self {
         Self {
             segment_bytes: 16 << 10,
@@ -61,6 +65,7 @@ impl Options {
             cache_bytes: 16 << 10,
             reserve_bytes: 256 << 10,
             unfinished_weight: 0,
+            copies_outlast_deadlines: false,
             ..Self::default()
         }
     }

@@ -81,7 +81,8 @@ impl Sweep {
         let sound = doubts.first_unsound_cut();
         let end = spare_below.min(self.base.0).min(passed).min(sound);
         if self.due.is_empty() && self.listed < end {
-            return self.list(shared, archive, end.min(first_for_a_start(shared)?));
+            let needed = first_for_a_start(shared)?.min(first_for_repeats(shared)?);
+            return self.list(shared, archive, end.min(needed));
         }
         self.due.retain(|it| it.number.0 < spare_below);
         self.listed = self.listed.min(spare_below);
@@ -123,6 +124,16 @@ impl Sweep {
         self.is_inspected = false;
         Ok(CodingWork::Other)
     }
+}
+
+/// Clients may still repeat the transfers of the cuts from this one on, and must not wait for pieces.
+fn first_for_repeats(shared: &Shared) -> Result<u64, Error> {
+    if !shared.store.options().copies_outlast_deadlines {
+        return Ok(u64::MAX);
+    }
+    let lifetime = shared.epochs.read().newest().parameters().max_deadline_ahead();
+    let first = shared.history.table().by_time(shared.head().timestamp - lifetime)?;
+    Ok(first.map_or(u64::MAX, |cut| cut.number.0))
 }
 
 /// A start may fall back on the data folder's oldest checkpoint, and replay the cuts from this one on.

@@ -160,6 +160,26 @@ fn w18_members_declare_a_step_alike_and_drop_nothing_until_a_quorum_has() {
 }
 
 #[test]
+fn x4_a_copy_stays_while_clients_may_still_repeat_its_transfers() {
+    let parameters = Parameters { max_deadline_ahead_ms: 50_000, ..coding() };
+    let history = agreed(History::of(TestNetwork::with(4, 10, parameters.clone())));
+    let options = Options {
+        kept_segments: 1,
+        history_per_checkpoint: 1,
+        copies_outlast_deadlines: Options::default().copies_outlast_deadlines,
+        ..Options::tiny()
+    };
+    let rig = Rig::open_archiving(&history, MemoryDisk::new(0), options, Some(Arc::default()));
+    let mut member = Member::of(rig, 0);
+    member.rig.run_sealed_to(BLOCKS);
+    member.work(5, None);
+    let since = member.rig.reader().head().timestamp - parameters.max_deadline_ahead();
+    let past = member.rig.cuts().iter().filter(|it| it.last_timestamp < since).count() as u64;
+    assert!((1..CODED).contains(&past));
+    assert_eq!((member.dropped(), member.declared()), (Vec::from_iter(0..past), Some(CODED)));
+}
+
+#[test]
 fn w18_a_copy_stays_if_a_piece_or_the_checkpoint_is_spoiled_or_the_archive_is_not_marked() {
     let history = history();
     let model = Member::coded(&history, 0);

@@ -199,13 +199,3 @@ fn a_member_that_keeps_declaring_cannot_keep_validators_from_agreeing_on_the_res
     });
     assert_eq!(Governance::agreed(&answers, 2), Some(settled));
 }
-
-#[test]
-fn x2_no_cut_is_coded_while_clients_may_still_repeat_its_transfers() {
-    let parameters = coding(4).with(AddedParameter::CodeAfterMs, 10_000);
-    let mut it = Council::on(TestNetwork::with(4, 16, parameters));
-    it.wait(20_000);
-    tidewater_testkit::expect_failure("coding-1", "its deadlines are live", || {
-        assert_eq!(it.duty(0, 0).of(&cut(0, 0)), Keep::Copy, "its deadlines are live");
-    });
-}
