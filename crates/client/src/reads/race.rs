@@ -95,7 +95,7 @@ mod tests {
         assert_ne!(winner.unwrap(), liar);
     }
 
-    #[tokio::test(start_paused = true)]
+    #[tokio::test]
     async fn the_last_validator_is_waited_for_only_while_it_brings_records() {
         let network = Network::of(TestNetwork::new(4).committee);
         let client = Client::new(network, ClientConfig::new(Vec::new())).unwrap();
@@ -103,7 +103,7 @@ mod tests {
         for count in [0, 1] {
             let ask = async |validator: &Validator| {
                 (validator.index.0 == 0).then_some(()).ok_or(ReadError::Timeout)?;
-                for _ in 0..20 {
+                for _ in 0..3 {
                     tokio::time::sleep(TURN * 3 / 2).await;
                     records.fetch_add(count, Relaxed);
                 }

@@ -128,7 +128,7 @@ fn w15_the_scrub_finds_within_its_age_what_nobody_reads_and_a_restart_remembers_
 
 /// With so many readers, each takes 16 s for a chunk, and a round outlasts the rest.
 #[test]
-fn w8_the_scrub_reads_no_more_in_an_hour_as_history_grows() {
+fn the_scrub_reads_no_more_in_an_hour_as_history_grows() {
     let history = History::new();
     let [early, late] = [BLOCKS / 2, BLOCKS].map(|blocks| {
         let rig = Rig::at(&history, blocks);
