@@ -416,10 +416,12 @@ async fn without_room_a_stream_hears_busy_for_each_transfer_and_none_is_submitte
     assert_eq!((answers.message().await.unwrap(), notes.submissions.load(Relaxed)), (None, 0));
 }
 
-/// Takes every core, and uses up the strangers' floor for hours.
+/// Takes every core, and uses up the strangers' floors for hours.
 async fn leave_strangers_no_cpu(readers: &Readers) {
     readers.set_taken_cores(CORES);
-    readers.turn(Party::Stranger(0), Stage::Answer).await.end(1_000 * HANG);
+    for stage in [Stage::Answer, Stage::Refusal] {
+        readers.turn(Party::Stranger(0), stage).await.end(1_000 * HANG);
+    }
 }
 
 #[tokio::test]

@@ -60,18 +60,20 @@ fn a_flood_of_lookups_is_answered_or_refused_before_its_client_gives_up() {
     let path = format!("/v1/transfers/{}", payer().sign(&order).unwrap().id());
     let api = testnet.configs[1].api.listen;
     wait_until("it has expired", || get(api, &path).1.contains("expired"));
-    let request = format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n");
 
     let _locked = trap.lock.write();
     catch_checkers(&testnet, std::slice::from_ref(&trap));
-    let askers = (0..ASKERS).map(|_| poll(api, request.clone()));
-    let calls = testnet.runtime.block_on(async { JoinSet::from_iter(askers).join_all().await });
-    let count = |kind| calls.iter().flatten().filter(|&&it| it == kind).count();
-    let (answered, timed_out) = (count(Some(true)), count(None));
-    tidewater_testkit::expect_failure("known-19", "calls timed out", || {
-        assert!(
-            10 * timed_out < answered,
-            "{timed_out} calls timed out, and {answered} were answered"
+    // Without a token, each connection is a stranger of its own.
+    for headers in ["Authorization: Bearer secret\r\n", ""] {
+        let request = format!("GET {path} HTTP/1.1\r\n{headers}\r\n");
+        let askers = (0..ASKERS).map(|_| poll(api, request.clone()));
+        let calls = testnet.runtime.block_on(async { JoinSet::from_iter(askers).join_all().await });
+        let count = |kind| calls.iter().flatten().filter(|&&it| it == kind).count();
+        let (answered, timed_out) = (count(Some(true)), count(None));
+        println!(
+            "{timed_out} calls timed out, {} were refused, and {answered} answered",
+            count(Some(false))
         );
-    });
+        assert!(10 * timed_out < answered, "too many have timed out");
+    }
 }
