@@ -13,6 +13,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tidewater_scheduler::Readers;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,7 +22,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tower::BoxError;
 
-use crate::access::{Door, Gate, wait};
+use crate::access::{Door, Gate, is_submission, wait};
 use crate::connections::{Connection, Connections};
 use crate::metered::Metered;
 use crate::oversized::{Explained, MAX_READ_BYTES};
@@ -194,12 +195,20 @@ async fn serve_http1(
     door: Arc<Door>,
     connection: Arc<Connection>,
 ) -> Result<(), BoxError> {
+    // Calls come one at a time, so a pause can hold back the next of the same kind, and not the socket.
+    // A payment then never waits for look-ups, and a client that gives up is noticed.
+    let pauses = [(); 2].map(|()| Mutex::new(None));
     let answer = |request: hyper::Request<Incoming>| async {
         let (head, body) = request.into_parts();
-        Ok::<_, Infallible>(match door.admit(&connection, &head) {
+        let pause = &pauses[usize::from(is_submission(&head))];
+        let earned = pause.lock().take();
+        OptionFuture::from(earned).await;
+        let response = match door.admit(&connection, &head) {
             Ok(call) => door.answer(&connection, call, head, impatient(body)).await,
             Err(refusal) => *refusal,
-        })
+        };
+        *pause.lock() = connection.take_pause();
+        Ok::<_, Infallible>(response)
     };
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);

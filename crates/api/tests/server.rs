@@ -608,6 +608,21 @@ async fn lookups_and_refused_calls_wait_while_there_is_no_cpu_to_spare() {
     }
 }
 
+/// A client's pool of connections does not know which of them have been refused.
+#[tokio::test]
+async fn a_payment_does_not_wait_for_the_refused_read_before_it_and_ends_no_pause() {
+    let (address, _, readers) = serve(config()).await;
+    readers.set_taken_cores(CORES);
+    readers.turn(Party::Stranger(0), Stage::Refusal).await.end(1_000 * HANG);
+    let payment = serde_json::json!({ "transfers": [hex::encode(transfer().bytes())] }).to_string();
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    assert_eq!(call(&mut socket, "GET /v1/log?from=0", "").await, 503);
+    let paid = tokio::time::timeout(HANG, call(&mut socket, "POST /v1/transfers", &payment));
+    assert_eq!(paid.await, Ok(200));
+    let next = tokio::time::timeout(A_WHILE, call(&mut socket, "GET /v1/log?from=0", ""));
+    assert!(next.await.is_err());
+}
+
 /// On loopback each connection is a stranger.
 #[tokio::test]
 async fn a_stranger_with_the_most_calls_loses_its_connection_to_a_newcomer() {

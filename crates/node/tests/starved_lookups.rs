@@ -26,6 +26,11 @@ use crate::trap::{Trap, catch_checkers, trapping};
 const ASKERS: usize = 1_700;
 const PATIENCE: Duration = Duration::from_secs(4);
 
+/// A refusal may come in chunks.
+fn is_complete(answer: &[u8]) -> bool {
+    answer.ends_with(b"}") || answer.ends_with(b"}\r\n0\r\n\r\n")
+}
+
 /// For each call, whether it was answered or refused, or `None` if it timed out.
 async fn poll(api: SocketAddr, request: String) -> Vec<Option<bool>> {
     let (end, mut calls, mut kept) = (Instant::now() + 2 * PATIENCE, Vec::new(), None);
@@ -37,7 +42,7 @@ async fn poll(api: SocketAddr, request: String) -> Vec<Option<bool>> {
             };
             socket.write_all(request.as_bytes()).await?;
             let mut answer = Vec::with_capacity(4_096);
-            while !answer.trim_ascii().ends_with(b"}") && socket.read_buf(&mut answer).await? > 0 {}
+            while !is_complete(&answer) && socket.read_buf(&mut answer).await? > 0 {}
             kept = Some(socket);
             std::io::Result::Ok(answer.starts_with(b"HTTP/1.1 200"))
         };

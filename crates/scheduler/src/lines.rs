@@ -78,7 +78,7 @@ impl<Waiter> Lines<Waiter> {
 
     pub fn waiting_of(&mut self, party: Party, stage: Stage) -> &mut Waiting<Waiter> {
         let floor = RateLimiter::of_time(FLOOR_BURST);
-        let new = || Line { waiting: Waiting::new(), floor, serial: 0 };
+        let new = || Line { waiting: Waiting::new(stage), floor, serial: 0 };
         &mut self.lines.entry(party.line(stage)).or_insert_with(new).waiting
     }
 

@@ -30,13 +30,19 @@ pub(crate) struct Waiting<Waiter> {
     stages: HashMap<Party, Turns<Stage, Waiter>>,
     order: VecDeque<Party>,
     first_steps: Turns<Party, Waiter>,
-    draws: DefaultHasher,
+    /// `None` in a line of refusals, which nobody is sent out of, and where no answer is wasted.
+    draws: Option<DefaultHasher>,
 }
 
 impl<Waiter> Waiting<Waiter> {
-    pub fn new() -> Self {
-        let (stages, order, first_steps, draws) = Default::default();
-        Self { stages, order, first_steps, draws }
+    pub fn new(stage: Stage) -> Self {
+        let (stages, order, first_steps) = Default::default();
+        Self {
+            stages,
+            order,
+            first_steps,
+            draws: (stage != Stage::Refusal).then(DefaultHasher::new),
+        }
     }
 
     pub fn push(&mut self, party: Party, stage: Stage, waiter: Waiter) {
@@ -81,11 +87,11 @@ impl<Waiter> Waiting<Waiter> {
 
     /// A long line draws lots. Its first is about to give up, and a newcomer would never get there.
     fn next_party(&mut self) -> Option<Party> {
-        if self.order.len() <= SHORT_LINE {
+        let Some(draws) = self.draws.as_mut().filter(|_| self.order.len() > SHORT_LINE) else {
             return self.order.pop_front();
-        }
-        self.draws.write_u8(0);
-        self.order.swap_remove_back(self.draws.finish() as usize % self.order.len())
+        };
+        draws.write_u8(0);
+        self.order.swap_remove_back(draws.finish() as usize % self.order.len())
     }
 }
 
@@ -95,7 +101,8 @@ mod tests {
 
     #[test]
     fn a_stranger_gains_no_turns_by_waiting_at_every_stage() {
-        let (mut waiting, [greedy, modest]) = (Waiting::new(), [1, 2].map(Party::Stranger));
+        let (mut waiting, [greedy, modest]) =
+            (Waiting::new(Stage::Call), [1, 2].map(Party::Stranger));
         for stage in [Stage::Call, Stage::Answer, Stage::Refusal] {
             waiting.push(greedy, stage, greedy);
             waiting.push(modest, Stage::Call, modest);
@@ -106,7 +113,7 @@ mod tests {
     }
 
     fn crowd() -> Waiting<u64> {
-        let mut waiting = Waiting::new();
+        let mut waiting = Waiting::new(Stage::Call);
         (0..1_000).for_each(|id| waiting.push(Party::Stranger(id), Stage::Call, id));
         waiting
     }

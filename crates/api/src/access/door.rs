@@ -132,7 +132,7 @@ fn refusal(head: &Parts, error: CallError) -> Response {
     }
 }
 
-fn is_submission(head: &Parts) -> bool {
+pub(crate) fn is_submission(head: &Parts) -> bool {
     let path = head.uri.path();
     path == "/v1/transfers" || grpc::is_routed_here(path) && path.ends_with("/Submit")
 }

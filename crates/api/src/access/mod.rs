@@ -32,7 +32,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use self::backlog::Backlog;
 pub use self::caller::Caller;
 pub(crate) use self::caller::{CALL_CPU, Pause};
-pub(crate) use self::door::Door;
+pub(crate) use self::door::{Door, is_submission};
 pub(crate) use self::holding::Holding;
 use self::quota::{Quota, Stock};
 use crate::error::CallError;

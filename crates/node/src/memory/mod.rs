@@ -347,6 +347,18 @@ mod tests {
     }
 
     #[test]
+    fn a_member_that_an_amendment_went_without_keeps_to_its_setting() {
+        let genesis = TestNetwork::new(4).genesis;
+        let least_mib = MemoryPlan::least_mib(&NodeConfig::default(), &genesis, 4_000_000);
+        let mut amended = genesis.configuration();
+        amended.parameters.max_deadline_ahead_ms *= 2;
+        let plan = fit(least_mib, &genesis).unwrap().fit_again(&amended, 0, 0);
+        tidewater_testkit::expect_failure("known-36", "over its bound", || {
+            assert!(plan.fits(), "it runs on over its bound");
+        });
+    }
+
+    #[test]
     fn the_bound_has_room_for_every_account_to_be_busy() {
         let mut genesis = TestNetwork::new(4).genesis;
         genesis.parameters.max_new_accounts = 1_000_000_000;
