@@ -1,14 +1,17 @@
-# known-36: memory that the bound leaves out
+# known-36: memory that the bound left out
 
-**Still open.** No fix was tried. Found by reviews, and by [an hour's soak](../../results/old-history.md).
+**Found** by reviews, and by [an hour's soak](../../results/old-history.md).
 
-**Cause.** A validator starts although its `memory_mib` has no room for claims, so that older settings keep working. Claiming payments near the rate caps then take it past its bound.
+| cause | fix | test |
+|---|---|---|
+| A validator started although its `memory_mib` had no room for claims. After a handover it started with any setting. | It refuses a setting that fits neither genesis nor the newest configuration. | `the_plan_of_a_validator_that_starts_is_within_its_bound`, which was marked |
+| [Busy accounts](../compact-rows.md) were not counted, and anybody can make an account busy. | The bound has 48 bytes more for every account. | `the_bound_has_room_for_every_account_to_be_busy`, `a_busy_account_takes_at_most_48_bytes_more` |
+| Gets rose by 22% in the soak. The scrub rested for a minute after each round, and a longer history has fewer rounds. | Rounds begin at least a minute apart, with no rest between longer ones. | `the_scrub_reads_no_more_in_an_hour_as_history_grows` |
 
-**Test,** expected to fail: `the_plan_of_a_validator_that_starts_is_within_its_bound`. Its plan is 3,978 MiB over. It judges the plan, and fills no memory.
+**Cost.** The default bound is 550 MiB higher. The scrub reaches its full pace with 0.5 GB of history, so a young network makes more requests, and none makes fewer.
+A rest as long as the round would have halved them, but rot would stay unknown twice as long.
 
-**Without a test:**
-
-- Memory rose by 9% in the soak, and we have not found what grows. Gets from the archive rose by 22%.
-- [Busy accounts](../compact-rows.md) take 20 to 40 bytes more than the plan counts.
+**Still open.** A member that an amendment went without runs on, also if its setting is too low for the new rules. It logs the setting that it needs, and an alert fires.
+It must execute what a quorum orders, so it could only keep the bound by stopping. That [halted a network](epochs-6-ready-without-the-memory.md) once. `a_member_that_an_amendment_went_without_keeps_to_its_setting` is marked.
 
 **No bug:** the connector never deletes its orders. They take disk and no memory, and no promise bounds its database. It must keep a row for each reference anyhow, to pay that once for ever, and only its orders know the rejections from before version 6.

@@ -23,4 +23,4 @@ The first two columns use the validator of `short_of_cpu.rs`, whose reads have o
 
 **Tests.** `a_read_does_not_wait_behind_its_clients_new_and_refused_calls` and `a_long_line_is_told_busy_and_a_short_one_waits_on`. Each fails without its half of the fix.
 
-**What is left.** On starved cores the runs from outside still collapse. That is open, as [part of campaign-4](campaign-4-older-failures.md#look-ups-on-starved-cores). Many calls of such a flood still time out, probably on connections that are paused for their refusals.
+**What was left** is [known-19](known-19-look-ups-on-starved-cores.md).
