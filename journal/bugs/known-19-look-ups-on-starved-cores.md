@@ -9,6 +9,7 @@
 | Refusals came out of the answers' floor. Each was charged the time that it took to wake a task, which is milliseconds on starved cores. | They have a floor of their own. They and new calls pay a fixed price. | `refusals_take_nothing_from_the_floor_of_answers` |
 | A refused connection was not read until it had paid. A payment that the pool put on it waited too. | Over HTTP/1, only the next call of the same kind waits. | `a_payment_does_not_wait_for_the_refused_read_before_it…` |
 | A full table of connections lost its oldest, which are the streams of payments. | Strangers' connections that have submitted rank apart from their others. | `a_strangers_reads_and_its_payments_cannot_push_each_other_out` |
+| The port's backlog was 128, so a burst of connections waited seconds for the kernel's retries. | It is 4,096. | none of its own |
 | "Expired" takes a signature. The signer makes it on a thread of the highest priority, and nobody paid for that. | A read is charged 0.3 ms for it. | none of its own |
 
 `a_flood_of_lookups_is_answered_or_refused_before_its_client_gives_up` tests them together, with a token and without.

@@ -16,7 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use tidewater_scheduler::Readers;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
@@ -36,6 +36,8 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 /// For how long, and up to what size, the rest of a request is read after its answer.
 const LINGER_TIME: Duration = Duration::from_secs(20);
 const MAX_LINGER_BYTES: u64 = 32 << 20;
+/// Connections that wait to be accepted. The kernel drops more, and their clients try again only after seconds.
+const BACKLOG: u32 = 4_096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Why the API could not start.
@@ -73,7 +75,7 @@ impl Server {
             return Err(BindError::Plaintext(config.listen));
         }
         let failed = |error| BindError::Listen(config.listen, error);
-        let listener = TcpListener::bind(config.listen).await.map_err(failed)?;
+        let listener = listen(config.listen).map_err(failed)?;
         let address = listener.local_addr().map_err(failed)?;
         let (gate, max_connections) =
             (Gate::new(&config, readers), watch::Sender::new(config.max_connections));
@@ -140,6 +142,13 @@ impl Server {
             }
         }
     }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
 }
 
 async fn attend(

@@ -1,5 +1,6 @@
 """Keeps a liar that sends true records slowly from setting the pace (docs/api.md)."""
 
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -15,9 +16,9 @@ from .errors import TidewaterError, Unavailable
 T = TypeVar("T")
 
 _RACE_PATIENCE_S = 2
-# Once at most f validators are left, they may all be liars. So many such waits without a record
-# then end the read.
-_LAST_CHANCES = 2
+# Once at most f validators are left, they may all be liars. The read then ends if they have
+# brought no record for this long.
+_LAST_CHANCE_S = 4
 # A record that is this old when it comes is late. A validator's pace is judged each time that it
 # has been waited for this long for late records.
 _LOG_PATIENCE_S = 3
@@ -34,7 +35,7 @@ class Race:
 
     def __init__(self, roster: Roster) -> None:
         self._roster, self._busy_s, self._is_over = roster, 0.0, threading.Event()
-        self._idle_waits = 0
+        self._verified_at = -math.inf
 
     def run(self, ask: Callable[[Connection, "Race"], T]) -> T:
         """The first good answer. Whoever was started earlier, and has lost, goes to the back."""
@@ -42,18 +43,22 @@ class Race:
         enlist = partial(read_is_over.set, self._is_over)
         unasked, threads = list(line), ThreadPoolExecutor(len(line), initializer=enlist)
         asking: dict[Future[T], Connection] = {}
+        asked_at: dict[Future[T], float] = {}
         try:
-            while (unasked or asking) and self._idle_waits < _LAST_CHANCES:
+            while unasked or asking:
                 while unasked and len(asking) < wanted:
                     connection = unasked.pop(0)
                     answer = threads.submit(self._roster.ask, lambda it: ask(it, self), connection)
-                    asking[answer] = connection
-                self._busy_s = 0
-                done, _ = wait(asking, _RACE_PATIENCE_S, FIRST_COMPLETED)
+                    asking[answer], asked_at[answer] = connection, time.monotonic()
+                self._busy_s, left_s = 0, math.inf
+                if not unasked and 3 * len(asking) < len(line):
+                    since = max(self._verified_at, *(asked_at[it] for it in asking))
+                    left_s = max(0, since + _LAST_CHANCE_S - time.monotonic())
+                done, _ = wait(asking, min(_RACE_PATIENCE_S, left_s), FIRST_COMPLETED)
+                if not done and left_s == 0:
+                    break
                 if not done and self._busy_s < _RACE_PATIENCE_S / 2:
                     wanted = min(wanted + 1, self._roster.epochs.newest.one_honest)
-                if not done and not unasked and 3 * len(asking) < len(line):
-                    self._idle_waits += 1
                 for answer in done:
                     connection = asking.pop(answer)
                     if not isinstance(error := answer.exception(), TidewaterError):
@@ -74,7 +79,7 @@ class Race:
         began = time.thread_time()
         yield
         self._busy_s += time.thread_time() - began
-        self._idle_waits = 0
+        self._verified_at = time.monotonic()
 
 
 class _Lost(Exception):
