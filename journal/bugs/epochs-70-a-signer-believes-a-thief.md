@@ -30,5 +30,6 @@ A signer without that file at first went by the second row. A thief could still 
 
 A restored image of the validator must be served, and has nothing that a thief of that image lacks. So the signer cannot tell them apart. To judge what they say, it would have to execute blocks.
 It could bound a height by its mark, but the thief raises the mark first. That would pass the test and protect nothing, so we did not build it.
+Nor would execution be enough: whether the validator has synced a batch is a fact about its disk, which no signer can check. A list of allowed addresses only changes who reaches the signer, as the firewall in the manual does.
 
 **Test.** `no_height_is_attested_that_the_network_has_not_reached`, which is expected to fail.

@@ -12,5 +12,6 @@
 **An attempt.** We then built the first: follow any jump that a quorum has shown for 4 s. The marked test passed. But that test makes its outage by setting the clock two days ahead, so the same run *is* a wrong time server,
 and its blocks were dated two days in the future. No rule can pass the one and refuse the other, so we took it out. A larger limit would only move the line.
 A monotonic clock can tell them apart, and is used while the process lives. A power cut resets it, on the signer's machine too.
+The archive's dates and the signer's clock come from time servers too, and only an operator knows which of those are independent. One who has such a source can let a script pass `--confirm-date`.
 
 **Test.** `p6_receipts_resume_unattended_after_an_outage_of_two_days` is expected to fail.
