@@ -6,8 +6,8 @@
 
 **Cause.** The start failed on the file before it asked the signer.
 
-**Fix.** A damaged file counts as absent, as in a restored folder, so the signer's copy replaces it (H12).
+**Fix.** The signer's copy replaces a damaged file (H12).
 
 **Test.** `h11_a_member_whose_record_of_the_loss_is_damaged_starts_and_still_leaves_the_other_out`.
 
-**Cost.** None. Until the epoch of a `--drop-incomplete` ends, such a folder cannot be told from a backup, and must be emptied.
+**Cost.** None.

@@ -8,7 +8,7 @@ A backup from before `--drop-incomplete` passed [rescue-5](rescue-5-a-backup-fro
 **Cause.** A start took a signer that is away for one that knows of no loss, and never asked again.
 
 **Fix (H12).** The validator asks as soon as the signer is back, before it uses the mark, and restarts if there is news. Before version 6 it exchanges nothing with its peers until then.
-That alone would bring [core-4](core-4-start-without-the-signer-serves-nobody.md) back, so it also asks them. If a quorum of the others knows of no abandoned blocks in this epoch, it follows the log as before.
+That alone would bring [core-4](core-4-start-without-the-signer-serves-nobody.md) back, so it also asks them. If a quorum of the others has accepted no loss in this epoch, it follows the log as before.
 
 Our first fix read the archive's copy. That failed if the archive was restored too, and is deleted.
 

@@ -6,8 +6,8 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
-use tidewater_protocol::{Digest, Epochs, SignerSet};
-use tidewater_signer::{LeftOut, Reply, Request};
+use tidewater_protocol::{Digest, Epochs, Rank, SignerSet};
+use tidewater_signer::{Acceptance, LeftOut, Reply, Request};
 use tidewater_storage::disk::{Caching, Objects, create_folder};
 
 use crate::setup::{Custody, Identity, InFile, Seat, parse_file, write_file};
@@ -29,10 +29,19 @@ pub(crate) struct AcceptedLoss {
     /// A random number, if blocks were dropped. A folder that lacks it may still hold them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) drop_id: Option<u32>,
+    #[serde(default)]
+    acceptance: Option<Acceptance>,
 }
 
 impl AcceptedLoss {
-    pub(crate) fn new(seat: &Seat, without: &[String], drops: bool) -> Result<Self, NodeError> {
+    /// `held` is the rank of the folder's highest certificate, and `earlier` a loss of the same epoch.
+    pub(crate) fn new(
+        seat: &Seat,
+        without: &[String],
+        drops: bool,
+        held: Rank,
+        earlier: Option<&Self>,
+    ) -> Result<Self, NodeError> {
         let (committee, refuse) = (&seat.committee, NodeError::CannotGoWithout);
         let find = |name: &String| {
             let mut members = committee.members().zip(&committee.configuration().validators);
@@ -43,11 +52,40 @@ impl AcceptedLoss {
         if committee.size() - left_out.len() < committee.quorum() {
             return Err(refuse(format!("a quorum of {} members must be left", committee.quorum())));
         }
+        let held = (held.round, held.height);
+        let kept = earlier.and_then(|it| it.acceptance).map_or(held, |it| it.kept.min(held));
         Ok(Self {
             handover: seat.handover_hash(),
             left_out,
-            drop_id: drops.then(rand::random).or(seat.loss.as_ref().and_then(|it| it.drop_id)),
+            drop_id: drops.then(rand::random).or(earlier.and_then(|it| it.drop_id)),
+            acceptance: Some(Acceptance { id: rand::random(), kept }),
         })
+    }
+
+    /// Refuses a folder that has `own` in place of this record, if it may hold what has been undone.
+    /// `held` is the rank of its highest certificate.
+    pub(crate) fn check_backup(
+        &self,
+        own: Option<&Self>,
+        seat: &Seat,
+        held: Rank,
+    ) -> Result<(), NodeError> {
+        let (is_empty, epochs) = (held == Rank::default(), &seat.epochs);
+        let is_further = if self.holds_in(seat) {
+            if self.drop_id.is_some() && self.drop_id != own.and_then(|it| it.drop_id) && !is_empty
+            {
+                return Err(NodeError::HoldsDroppedBlocks);
+            }
+            self.acceptance.is_some_and(|it| it.kept < (held.round, held.height))
+        } else {
+            self.is_reached_by(epochs)
+        };
+        if is_further { Err(NodeError::HoldsUndoneBlocks) } else { Ok(()) }
+    }
+
+    /// Whether a data folder has a record, sound or not.
+    pub(crate) fn is_in(data: &Path) -> bool {
+        data.join(FILE).exists()
     }
 
     /// A damaged file counts as none, since the signer has a copy for as long as it matters.
@@ -59,22 +97,30 @@ impl AcceptedLoss {
 
     /// The archive gets a copy, so that a wipe does not let in those who are left out.
     pub(crate) fn store(&self, config: &NodeConfig, identity: &Identity) -> Result<(), NodeError> {
-        let (name, copy) = (object_name(identity), (self.checksum(identity), self));
-        let bytes = serde_json::to_vec(&copy).map(Into::into).map_err(Into::into);
-        config.archive.objects()?.put(&name, &mut [bytes].into_iter()).in_file(name.as_ref())?;
+        self.put(identity, &*config.archive.objects()?)?;
         Ok(self.write(&config.data)?)
     }
 
-    /// Gives a folder that is rebuilt the archive's copy. An archive that is down stops no start.
-    pub(crate) fn take_up(
-        config: &NodeConfig,
-        identity: &Identity,
-        archive: &dyn Objects,
-    ) -> Result<Option<Self>, NodeError> {
-        let read = archive.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed);
-        let copy = read.ok().and_then(|it| serde_json::from_slice::<(Digest, Self)>(&it).ok());
-        let own = copy.filter(|(checksum, loss)| *checksum == loss.checksum(identity));
-        Ok(own.map(|(_, loss)| loss.write(&config.data).map(|()| loss)).transpose()?)
+    /// An archive without it would pass for one from before the loss.
+    pub(crate) fn keep_archived(&self, identity: &Identity, archive: &dyn Objects) {
+        if Self::archived(identity, archive).as_ref() != Some(self)
+            && let Err(error) = self.put(identity, archive)
+        {
+            tracing::debug!(%error, "cannot archive the accepted loss yet");
+        }
+    }
+
+    fn put(&self, identity: &Identity, archive: &dyn Objects) -> Result<(), FileError> {
+        let (name, copy) = (object_name(identity), (self.checksum(identity), self));
+        let bytes = serde_json::to_vec(&copy).map(Into::into).map_err(Into::into);
+        archive.put(&name, &mut [bytes].into_iter()).in_file(name.as_ref())
+    }
+
+    /// The archive's copy. An archive that is down stops no start.
+    pub(crate) fn archived(identity: &Identity, archive: &dyn Objects) -> Option<Self> {
+        let read = archive.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed).ok()?;
+        let (checksum, loss) = serde_json::from_slice::<(Digest, Self)>(&read).ok()?;
+        (checksum == loss.checksum(identity)).then_some(loss)
     }
 
     /// The validator may be restored from before the loss. Its signer never is.
@@ -85,6 +131,7 @@ impl AcceptedLoss {
             handover: self.handover,
             members,
             drop_id: self.drop_id,
+            acceptance: self.acceptance,
         });
         custody.call(seat.committee.network(), &seat.keys, &request).map(drop)
     }
@@ -92,8 +139,8 @@ impl AcceptedLoss {
     /// The signer's copy.
     pub(crate) fn recall(custody: &Custody, seat: &Seat) -> Result<Option<Self>, NodeError> {
         Ok(match custody.call(seat.committee.network(), &seat.keys, &Request::LeftOut)? {
-            Reply::LeftOut(Some(LeftOut { handover, members, drop_id, .. })) => {
-                Some(Self { handover, left_out: members, drop_id })
+            Reply::LeftOut(Some(LeftOut { handover, members, drop_id, acceptance, .. })) => {
+                Some(Self { handover, left_out: members, drop_id, acceptance })
             }
             _ => None,
         })
@@ -101,9 +148,11 @@ impl AcceptedLoss {
 
     /// Its handover, if it leaves members out and `epochs` have yet to reach that.
     pub(crate) fn handover_beyond(&self, epochs: &Epochs) -> Option<Digest> {
-        let is_reached =
-            epochs.includes(self.handover) || self.handover == epochs.first().genesis_hash();
-        (!self.left_out.is_empty() && !is_reached).then_some(self.handover)
+        (!self.left_out.is_empty() && !self.is_reached_by(epochs)).then_some(self.handover)
+    }
+
+    fn is_reached_by(&self, epochs: &Epochs) -> bool {
+        epochs.includes(self.handover) || self.handover == epochs.first().genesis_hash()
     }
 
     fn checksum(&self, identity: &Identity) -> Digest {
@@ -122,18 +171,11 @@ impl AcceptedLoss {
     pub(crate) fn holds_in(&self, seat: &Seat) -> bool {
         self.handover == seat.handover_hash()
     }
-
-    /// Whether a member or a backup may hold blocks that it has undone.
-    pub(crate) fn abandons_blocks(&self) -> bool {
-        !self.left_out.is_empty() || self.drop_id.is_some()
-    }
 }
 
 /// Asks a signer that did not answer the start (H12).
 pub(crate) struct LateRecall {
     seat: Seat,
-    /// Why it did not.
-    pub(crate) error: NodeError,
     /// What the start went by.
     assumed: Option<AcceptedLoss>,
     /// How often it has failed to answer, while its own connection stayed up.
@@ -141,8 +183,8 @@ pub(crate) struct LateRecall {
 }
 
 impl LateRecall {
-    pub(crate) fn new(seat: Seat, assumed: Option<AcceptedLoss>, error: NodeError) -> Self {
-        Self { seat, error, assumed, failures: 0 }
+    pub(crate) fn new(seat: Seat, assumed: Option<AcceptedLoss>) -> Self {
+        Self { seat, assumed, failures: 0 }
     }
 
     /// Whether the start was right, if that can be told. Call it whenever the signer has shown its mark.

@@ -138,6 +138,14 @@ pub enum NodeError {
          network has lost all else, run that command again instead"
     )]
     HoldsDroppedBlocks,
+    /// The folder was restored, and goes further than the one with which a loss was accepted.
+    #[error(
+        "the data folder, or the archive that it was rebuilt from, is from before `accept-loss`, and may \
+         hold what that has undone. If the others still wait for it, accept the loss again, so that the \
+         network goes on from here. Otherwise move the folder away, and keep it: it shows which receipts \
+         are void. If the archive was restored too, move that away, and begin a new one"
+    )]
+    HoldsUndoneBlocks,
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

@@ -33,7 +33,6 @@ pub fn accept_loss_without(
     newest: Digest,
     without: &[String],
 ) -> Result<Epoch, NodeError> {
-    recall_earlier_loss(config)?;
     rebuild(config)?;
     reset_mark(
         config,
@@ -100,7 +99,16 @@ fn reset_mark(
     }
     let accepted = match occasion {
         Occasion::Loss { without, drops_incomplete, .. } => {
-            Some(AcceptedLoss::new(&seat, without, drops_incomplete)?)
+            let earlier = AcceptedLoss::recall(&custody, &seat)?.filter(|it| it.holds_in(&seat));
+            let held = highest_rank(&store)?;
+            // A further folder may have turned up in time. But the blocks of a drop must stay out.
+            if let Some(Err(refusal @ NodeError::HoldsDroppedBlocks)) =
+                earlier.as_ref().map(|it| identity.check_folder(it, config, &seat, held))
+                && !drops_incomplete
+            {
+                return Err(refusal);
+            }
+            Some(AcceptedLoss::new(&seat, without, drops_incomplete, held, earlier.as_ref())?)
         }
         Occasion::NewProtocol => None,
     };
@@ -138,7 +146,7 @@ fn reset_mark(
 }
 
 /// That of the highest certificate of this epoch in the folder.
-fn highest_rank(store: &Store) -> Result<Rank, NodeError> {
+pub(crate) fn highest_rank(store: &Store) -> Result<Rank, NodeError> {
     let newest = store.votes()?.into_iter().rfind(|it| it.epoch == store.epoch());
     let voted = newest.map(|it| voting_record(&it).sync_info.highest_rank());
     // A start reads no commit beyond a gap.
@@ -150,25 +158,15 @@ fn highest_rank(store: &Store) -> Result<Rank, NodeError> {
     Ok(voted.max(committed).unwrap_or_default())
 }
 
-/// As a start does. An acceptance must neither forget a drop, nor pass a backup from before it.
-fn recall_earlier_loss(config: &NodeConfig) -> Result<(), NodeError> {
-    let (mut identity, _) = Identity::read(config)?;
-    let store = open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
-    let custody = Custody::open(config, identity.keyring.first())?;
-    match identity.take_up_loss(config, &store, &*config.archive.objects()?, &custody)? {
-        Some(unanswered) => Err(unanswered.error),
-        None => Ok(()),
-    }
-}
-
 /// What the archive holds is not lost, even if it cannot be read just now.
 fn rebuild(config: &NodeConfig) -> Result<(), NodeError> {
-    let (identity, opening) = &Identity::read(config)?;
-    let store = &open_store(Arc::new(Folder::open(&config.data)?), identity, config, 0)?;
-    let archiving = Archiving::exhausted(&config.archive, identity, store)?;
+    let (mut identity, opening) = Identity::read(config)?;
+    let store = &open_store(Arc::new(Folder::open(&config.data)?), &identity, config, 0)?;
+    identity.take_up_loss(config, store, &*config.archive.objects()?)?;
+    let archiving = Archiving::exhausted(&config.archive, &identity, store)?;
     let Some(cut) = archiving.history.table().newest() else { return Ok(()) };
     let Replica { restored, .. } =
-        Replica::open(store.clone(), archiving.history, identity.founders.clone(), opening)?;
+        Replica::open(store.clone(), archiving.history, identity.founders.clone(), &opening)?;
     let mut unexecuted = (restored.executed_height.0 + 1..=cut.last_height.0).map(Height);
     let gap = unexecuted.find(|height| !matches!(store.block(*height), Ok(Some(_))));
     gap.map_or(Ok(()), |_| Err(NodeError::UnreadableHistory(cut.last_height)))

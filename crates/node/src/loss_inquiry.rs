@@ -15,7 +15,7 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// While there is one, the validator speaks with its peers of nothing else.
 #[derive(Default)]
 pub(crate) struct LossInquiry {
-    /// Who has said that no blocks were abandoned in this epoch.
+    /// Who has said that no loss was accepted in this epoch.
     deniers: SignerSet,
     ask_at: Uptime,
 }

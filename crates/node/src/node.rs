@@ -66,9 +66,10 @@ impl Node {
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
-        let recall = identity.take_up_loss(config, &store, &*archiving.objects, &custody)?;
+        identity.take_up_loss(config, &store, &*archiving.objects)?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
             archiving.recover(&identity, &opening)?;
+        let recall = identity.recall_loss(config, &store, &custody)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();
         let (committee, me, metrics) = (seat.committee.clone(), seat.me(), Arc::default());
@@ -87,12 +88,12 @@ impl Node {
         let signer = Signer::connect(custody, recall, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::at_start());
         let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
-        let admission = AdmissionDriver::new(&memory, &clock, &queries, &mailboxes, &metrics);
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let rosters = Rosters::new(&identity.genesis, &config.peers);
         let roster = rosters.make(&seat, &[], &memory.sizes);
         let links = threads::connect(roster, &config.peers, ports.peers, decoder)?;
         let parts = Arc::new(Parts {
+            admission: AdmissionDriver::new(&memory, &clock, &queries, &mailboxes, &metrics),
             identity,
             newest_version,
             seat: RwLock::new(seat),
@@ -107,7 +108,6 @@ impl Node {
             mailboxes,
             metrics,
             links,
-            admission,
             evidence,
             signer: signer.into(),
             turn,

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Digest, Epoch, SignerSet};
+use tidewater_protocol::{Digest, Epoch, Height, Round, SignerSet};
 
 use crate::Keys;
 use crate::mark_file::MarkFile;
@@ -20,6 +20,25 @@ pub struct LeftOut {
     pub members: SignerSet,
     /// What tells the data folder that has dropped blocks for this from its backups, if it has.
     pub drop_id: Option<u32>,
+    /// Earlier records end before this.
+    #[borsh(deserialize_with = "read_if_any")]
+    pub acceptance: Option<Acceptance>,
+}
+
+/// What tells a backup that may hold undone blocks from one that cannot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Acceptance {
+    /// A random number, so that no earlier acceptance passes for this one.
+    pub id: u32,
+    /// The rank of the highest certificate that every acceptance of this epoch has kept.
+    pub kept: (Round, Height),
+}
+
+fn read_if_any(reader: &mut impl io::Read) -> io::Result<Option<Acceptance>> {
+    let mut tag = [0];
+    _ = reader.read(&mut tag)?;
+    Option::deserialize_reader(&mut io::Read::chain(&tag[..], reader))
 }
 
 /// It exists only once a loss has been accepted.
@@ -39,5 +58,19 @@ impl LeftOutFile {
 
     pub(crate) fn write(&self, left_out: &LeftOut) -> io::Result<()> {
         MarkFile::open::<LeftOut>(&self.path, self.secret)?.0.write(left_out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::codec;
+
+    use super::*;
+
+    #[test]
+    fn a_record_without_an_acceptance_is_read() {
+        let earlier = (Epoch(2), Digest([7; 32]), SignerSet::default(), Some(9_u32));
+        let read: LeftOut = codec::decode(&codec::encode(&earlier)).unwrap();
+        assert_eq!((read.drop_id, read.acceptance), (Some(9), None));
     }
 }

@@ -48,9 +48,9 @@ pub enum Message {
 /// What a validator asks that has started without its signer, and the answer (H12).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LossMessage {
-    /// Were members left out, or blocks dropped, in this epoch?
+    /// Have you accepted a loss in this epoch?
     Question,
-    /// My signer has told me of neither. There is no other answer.
+    /// My signer has told me of none. There is no other answer.
     Denial,
 }
 

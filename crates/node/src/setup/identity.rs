@@ -4,7 +4,8 @@ use std::fs;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
+    Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, Rank, SignerSet,
+    ValidatorIndex,
 };
 use tidewater_signer::Caller;
 use tidewater_storage::Store;
@@ -16,6 +17,7 @@ use super::keyring::Keyring;
 use super::{Custody, NodeConfig, ValidatorKeys};
 use crate::NodeError;
 use crate::accepted_loss::{AcceptedLoss, LateRecall};
+use crate::loss::highest_rank;
 
 /// Genesis and this validator's keys, which last through every epoch.
 pub(crate) struct Identity {
@@ -69,32 +71,50 @@ impl Identity {
         Ok((Self { genesis, founders, keyring, loss }, opening))
     }
 
-    /// Recalls an accepted loss, if the data folder has been emptied or restored since. If the signer
-    /// does not answer, it returns the way to ask it later.
+    /// Gives a folder that is about to be rebuilt the loss that its archive knows of.
     pub(crate) fn take_up_loss(
         &mut self,
         config: &NodeConfig,
         store: &Store,
         archive: &dyn Objects,
+    ) -> Result<(), FileError> {
+        if self.loss.is_some() || !store.votes().is_ok_and(|it| it.is_empty()) {
+            return Ok(());
+        }
+        self.loss = AcceptedLoss::archived(self, archive);
+        self.loss.iter().try_for_each(|it| it.write(&config.data))
+    }
+
+    /// Takes the signer's record of an accepted loss, and refuses a folder that may hold what that has
+    /// undone. If the signer does not answer, it returns the way to ask it later.
+    pub(crate) fn recall_loss(
+        &mut self,
+        config: &NodeConfig,
+        store: &Store,
         custody: &Custody,
     ) -> Result<Option<LateRecall>, NodeError> {
         let seat = self.seat_in(Epochs::assume(self.founders.clone(), store.handovers()));
-        let is_rebuild = store.votes().is_ok_and(|it| it.is_empty());
-        if self.loss.is_none() && is_rebuild {
-            self.loss = AcceptedLoss::take_up(config, self, archive)?;
-        }
-        let recalled = match AcceptedLoss::recall(custody, &seat) {
-            Ok(recalled) => recalled,
-            Err(error) => return Ok(Some(LateRecall::new(seat, self.loss.clone(), error))),
+        let Ok(recalled) = AcceptedLoss::recall(custody, &seat) else {
+            return Ok(Some(LateRecall::new(seat, self.loss.clone())));
         };
         if let Some(loss) = recalled.filter(|it| self.loss.as_ref() != Some(it)) {
-            if loss.drop_id.is_some() && loss.holds_in(&seat) && !is_rebuild {
-                return Err(NodeError::HoldsDroppedBlocks);
-            }
+            self.check_folder(&loss, config, &seat, highest_rank(store)?)?;
             loss.write(&config.data)?;
             self.loss = Some(loss);
         }
         Ok(None)
+    }
+
+    /// See [`AcceptedLoss::check_backup`]. A folder whose record is damaged is no backup from before it.
+    pub(crate) fn check_folder(
+        &self,
+        loss: &AcceptedLoss,
+        config: &NodeConfig,
+        seat: &Seat,
+        held: Rank,
+    ) -> Result<(), NodeError> {
+        let is_damaged = self.loss.is_none() && AcceptedLoss::is_in(&config.data);
+        if is_damaged { Ok(()) } else { loss.check_backup(self.loss.as_ref(), seat, held) }
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.

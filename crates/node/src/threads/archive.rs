@@ -8,6 +8,8 @@ use super::Stop;
 use crate::parts::Parts;
 
 const IDLE_REST: Duration = Duration::from_millis(500);
+/// How soon a new archive gets the record of a loss that was accepted in this epoch.
+const LOSS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// All of them count their time from `began`.
 pub(crate) fn archive(parts: &Parts, began: Instant) -> Result<(), Stop> {
@@ -32,7 +34,12 @@ pub(crate) fn archive(parts: &Parts, began: Instant) -> Result<(), Stop> {
 
 /// A chunk that is still being fetched fails it too, and the archiver tells of an archive that is down.
 pub(crate) fn put_up_signposts(parts: &Parts) -> Result<(), Stop> {
+    let mut loss_due_at = Instant::now();
     loop {
+        if let Some(loss) = parts.seat().loss.as_ref().filter(|_| loss_due_at <= Instant::now()) {
+            loss.keep_archived(&parts.identity, &*parts.archiving.objects);
+            loss_due_at = Instant::now() + LOSS_INTERVAL;
+        }
         let step = parts.archiving.signposts.step();
         let step = step.inspect_err(|error| tracing::debug!(%error, "cannot make signposts yet"));
         parts.mailboxes.rest(if matches!(step, Ok(true)) { Duration::ZERO } else { IDLE_REST })?;

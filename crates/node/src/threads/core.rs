@@ -254,8 +254,7 @@ impl<'a> Core<'a> {
 
     /// H12.
     fn on_loss(&mut self, peer: ValidatorIndex, message: LossMessage) {
-        let knows_of_none =
-            self.has_recalled && !self.seat.loss.as_ref().is_some_and(|it| it.abandons_blocks());
+        let knows_of_none = self.has_recalled && self.seat.loss.is_none();
         if message == LossMessage::Question && knows_of_none {
             self.send_of_loss(Recipients::One(peer), LossMessage::Denial);
         } else if message == LossMessage::Denial

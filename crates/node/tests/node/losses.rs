@@ -300,6 +300,38 @@ fn wait_for_restart(testnet: &mut Testnet, index: usize) {
     assert!(matches!(ending, Err(NodeError::Restart)), "{ending:?}");
 }
 
+/// What [`after_a_loss`] has taken from a member.
+fn find_again(testnet: &Testnet, index: usize, part: &str) {
+    let home = testnet.configs[index].data.parent().unwrap();
+    _ = fs::remove_dir_all(home.join(part));
+    fs::rename(home.with_extension("lost").join(part), home.join(part)).unwrap();
+}
+
+#[test]
+fn h12_no_backup_of_a_folder_or_an_archive_brings_undone_blocks_back() {
+    let (mut testnet, _) = after_a_loss(of_version_5(), 5);
+    go_on_without_member_0(&mut testnet);
+    pay(&testnet, 1);
+    for (index, part) in [(1, "data"), (2, "archive")] {
+        testnet.stop(index);
+        fs::remove_dir_all(&testnet.configs[index].data).unwrap();
+        find_again(&testnet, index, part);
+        for _ in 0..2 {
+            let refusal = Node::start(&testnet.configs[index], Hooks::default()).err();
+            assert!(matches!(refusal, Some(NodeError::HoldsUndoneBlocks)), "{part}: {refusal:?}");
+        }
+    }
+}
+
+#[test]
+fn h12_a_further_backup_that_turns_up_in_time_is_kept() {
+    let (mut testnet, saved) = after_a_loss(of_version_5(), 5);
+    accept_loss(&testnet.configs[1], testnet.genesis.hash()).unwrap();
+    find_again(&testnet, 1, "data");
+    go_on_without_member_0(&mut testnet);
+    wait_until("all have it", || OTHERS.iter().all(|&it| has_receipt(&testnet, it, &saved)));
+}
+
 #[test]
 fn h12_without_a_loss_a_member_that_starts_before_its_signer_serves_its_clients() {
     let mut testnet = of_version_5();
@@ -721,4 +753,7 @@ fn s11_a_folder_that_is_begun_after_a_drop_while_the_signer_is_away_starts_again
     testnet.stop(0);
     let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
     assert!(refusal.is_none(), "{refusal:?}");
+    // Nor does its new archive pass for an old one.
+    fs::remove_dir_all(&testnet.configs[0].data).unwrap();
+    testnet.start(0, Hooks::default());
 }
