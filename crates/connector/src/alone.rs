@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Client, OutboxError, ReadError};
+use tidewater_client::{Client, Need, OutboxError, ReadError};
 use tidewater_protocol::{Timestamp, WalletId};
 use tokio::sync::Mutex;
 
@@ -27,6 +27,8 @@ struct Known {
     key: Inherited,
     /// The latest deadline of an order that may lack it.
     serves_until: Timestamp,
+    /// When that was read, if the ledger was ahead of our clock then.
+    ahead_at: Option<Instant>,
     last_failure: Option<(Instant, String)>,
 }
 
@@ -39,7 +41,10 @@ impl Alone {
         deadline: Timestamp,
     ) -> Result<Inherited, Failure> {
         let (asked, mut known) = (Instant::now(), self.0.lock().await);
-        if known.key.is_nothing() && known.serves_until < deadline {
+        let (began, is_ahead) = (known.ahead_at.unwrap_or(asked), known.ahead_at.is_some());
+        if known.key.is_nothing()
+            && !Need::Until(deadline).is_met_by(began, known.serves_until, is_ahead)
+        {
             // Those who have waited for one reading share its failure too.
             if let Some((_, why)) = known.last_failure.clone().filter(|it| it.0 > asked) {
                 return Err(Failure::Shared(why));
@@ -63,6 +68,7 @@ impl Known {
             let (now, reading) = (Instant::now(), payer.outbox.read_debits(wallet).await?);
             self.key = Inherited::of(payer, wallet, now).await?;
             self.serves_until = reading.through + notice;
+            self.ahead_at = reading.is_ahead.then_some(now);
             if !self.key.is_nothing() || deadline <= self.serves_until {
                 return Ok(());
             }
