@@ -16,6 +16,7 @@ use tidewater_protocol::{
 use tokio::sync::Mutex;
 
 use crate::alone::notice;
+use crate::links::Links;
 use crate::marker::MAX_AT_ONCE;
 use crate::orders::failure;
 use crate::payer::Failure;
@@ -39,8 +40,8 @@ struct Agreed {
     unmarked_debits: u64,
     /// The time of the survey that counted those.
     counted: Timestamp,
-    /// How many links there were. An accepted loss may take some, and they are then made again.
-    link_count: usize,
+    /// An accepted loss may take some, and they are then made again.
+    links: Arc<Links>,
 }
 
 impl Agreed {
@@ -51,7 +52,7 @@ impl Agreed {
             unmarked,
             unmarked_debits: 0,
             counted: Timestamp(0),
-            link_count: 0,
+            links: Arc::default(),
         }
     }
 }
@@ -144,12 +145,16 @@ impl Group {
             is_due = unmarked_debits != it.unmarked_debits
                 || (it.unmarked.contains(&wallet) && payer.any_marker(wallet).await?.is_some());
         }
-        if is_due || agreed.as_ref().is_some_and(|it| payer.surveyor.link_count() < it.link_count) {
+        let mut links = payer.surveyor.known_links();
+        let has_lost =
+            |it: &Agreed| !Arc::ptr_eq(&links, &it.links) && links.lacks_any_of(&it.links);
+        if is_due || agreed.as_ref().is_some_and(has_lost) {
             *agreed = Box::pin(self.agree(payer, agreed.as_ref().map(|it| it.secret))).await?;
+            links = payer.surveyor.known_links();
         }
         if let Some(it) = &mut *agreed {
             (it.unmarked_debits, it.counted) = (unmarked_debits, surveyed.max(it.counted));
-            it.link_count = payer.surveyor.link_count();
+            it.links = links;
         }
         Ok(agreed.as_ref().map(|it| it.key.clone()))
     }

@@ -5,7 +5,7 @@
 //! or else is older than its links, and the group key's claims cover the rest.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -27,6 +27,7 @@ const PREFIX: &str = "group:+";
 /// The addresses that fit in a memo beside the group key's.
 const WALLETS_PER_LINK: usize = 60;
 
+#[derive(PartialEq, Eq, Hash)]
 struct Link {
     from: WalletId,
     group_key: PublicKey,
@@ -51,8 +52,10 @@ impl Link {
 pub(crate) struct Links(Vec<Arc<Link>>);
 
 impl Links {
-    pub fn count(&self) -> usize {
-        self.0.len()
+    /// As after an accepted loss.
+    pub fn lacks_any_of(&self, earlier: &Self) -> bool {
+        let all = HashSet::<_>::from_iter(&self.0);
+        earlier.0.iter().any(|it| !all.contains(it))
     }
 
     /// Only those under this group key, if one is given.
@@ -90,7 +93,7 @@ impl Graph {
 
 pub(crate) struct LinkReader {
     client: Client,
-    /// The operator's. Links under any other do not count, so that a wallet can leave its group.
+    /// If the wallets have left their other groups, only links under this key count.
     pub group_key: Option<PublicKey>,
     fetched: Mutex<HashMap<TransferId, Option<Arc<Link>>>>,
 }

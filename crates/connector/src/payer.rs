@@ -41,6 +41,8 @@ pub struct PayerOptions {
     pub horizon: Option<Duration>,
     /// What the group key is made from, in place of the one that the wallets name.
     pub group_key: Option<Signer>,
+    /// Whether the wallets that were linked under any other group key are left out.
+    pub is_apart: bool,
     /// Another outbox [to heed](Outbox::heeding).
     pub heeded: Option<Outbox>,
     /// Whether copies with other wallets may get the same references. It then pays nothing without their group key.
@@ -136,8 +138,12 @@ impl Payer {
         let outbox = options.horizon.into_iter().fold(outbox, Outbox::with_horizon);
         let outbox = options.heeded.into_iter().fold(outbox, Outbox::heeding);
         let has_copies = options.has_copies || group.is_some();
-        let link_reader = (has_copies && !all.is_empty())
-            .then(|| LinkReader::new(client.clone(), group.as_ref().and_then(Group::given_key)));
+        let link_reader = (has_copies && !all.is_empty()).then(|| {
+            LinkReader::new(
+                client.clone(),
+                group.as_ref().and_then(Group::given_key).filter(|_| options.is_apart),
+            )
+        });
         let surveyor = Surveyor::new(outbox.clone(), orders.clone(), all, link_reader);
         let (wallets, open) = (wallets.collect(), Semaphore::new(MAX_OPEN).into());
         let payer = Arc::new(Self {

@@ -92,12 +92,12 @@ impl Surveyor {
     }
 
     pub async fn links(&self, need: Need) -> Result<Arc<Links>, OutboxError> {
-        self.meet(need).await.map(|_| self.last_links().clone())
+        self.meet(need).await.map(|_| self.known_links())
     }
 
-    /// How many links the last survey has found.
-    pub fn link_count(&self) -> usize {
-        self.last_links().count()
+    /// Those that the last survey has found.
+    pub fn known_links(&self) -> Arc<Links> {
+        self.last_links().clone()
     }
 
     /// Waits for a survey that has every debit up to this time of the ledger's.

@@ -99,6 +99,8 @@ impl Date {
             && numbers.iter().filter(|it| YEARS.contains(it)).count() <= 1
             && words.len() <= MAX_WORDS
             && !is_code(day)
+            // A weekday is set off by a space.
+            && (day.contains(' ') || words.iter().filter(|it| it.len() > 2).count() <= 1)
             && (numbers.len() > 1 || words.iter().any(|it| it.len() > 2));
         let numbers = numbers.iter().map(|it| it % 100);
         let mut numbers = Vec::from_iter(numbers.chain(minute.map(|it| FIRST_MINUTE + it)));
@@ -114,9 +116,13 @@ impl Date {
     }
 
     /// Whether the other has each of its words, perhaps abbreviated. No date has a letter more, as `INV-7A` has.
-    fn is_part_of(&self, other: &Self) -> bool {
-        let has = |date: &Self, word: &str| {
-            date.words.iter().any(|it| abbreviates(it, word) || abbreviates(word, it))
+    fn is_part_of<'a>(&'a self, other: &'a Self) -> bool {
+        // A word that both have stands for no other, as `Manager` would for `Mar`.
+        let is_shared = |word| self.words.contains(word) && other.words.contains(word);
+        let has = |date: &'a Self, word: &str| {
+            date.words.iter().any(|it| {
+                it == word || (!is_shared(it) && (abbreviates(it, word) || abbreviates(word, it)))
+            })
         };
         let is_written_out = other.numbers.len() > self.numbers.len();
         self.words.iter().all(|it| has(other, it))
@@ -182,6 +188,7 @@ mod tests {
             SAL-JAN-7 > SAL-JUN-7|SALJAN-7 > SALFEB-7|Rent January 2027 > Rent February 2027|\
             Loyer juin 2027 > Loyer juillet 2027|SALARY-2027-01 > SALARY-2027-02|\
             PAY-2027-01-02 > PAY-2027-02-01|VAT-DE-2027-01 > VAT-FR-2027-01|A > B|FIRST > 1-2|\
+            Manager Salary Feb 2027 > Manager Salary Mar 2027|ACME-BILL-7 > ACME-BILL-7-2|\
             2027-01 > SALARY-2027-02|INV-7 > 2027-02|INV-500 > 2027-02|SAL-2027-01-007 > 2027-01|\
             PAY 2027-01-15 10:30 > PAY 2027-01-15 11:30|X7K2QP > B2M7ZA|RENT-Q1-2027 > RENT-Q2-2027";
         changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [false; 2], "{it}"));

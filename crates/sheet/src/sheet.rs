@@ -266,7 +266,9 @@ fn could_be_amount(cell: &str) -> bool {
     let number = cell.trim_matches(|it: char| !it.is_ascii_digit());
     let rest = cell.replace(number, "").replace(char::is_whitespace, "");
     let is_code = rest.parse::<Currency>().is_ok() && !respelling::is_label(&rest);
-    let is_symbol = rest.chars().count() <= 3 && (rest.contains('$') || !rest.is_ascii());
+    let is_symbol = (rest.chars().count() <= 3 && !rest.is_ascii())
+        || (rest.chars().count() <= 5
+            && rest.contains(|it: char| it == '$' || !(it.is_ascii() || it.is_alphabetic())));
     let prefix = cell.chars().take_while(|it| !it.is_ascii_digit());
     let has_cents = number.rsplit_once(['.', ',']).is_some_and(|it| it.1.len() == 2)
         && prefix.filter(|it| it.is_alphabetic()).count() <= 3;

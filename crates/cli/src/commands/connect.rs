@@ -32,6 +32,10 @@ pub struct Connect {
     /// the wallets name. Stop all copies for a minute before you add or change it.
     #[arg(long, value_name = "FILE")]
     group_key: Option<PathBuf>,
+    /// Share no keys with wallets that have been in one connector with these under another group key.
+    /// What those have paid can then be paid again.
+    #[arg(long, requires = "group_key")]
+    apart: bool,
     /// Read only the wallets' debits of this last stretch of time, such as `35d`. An older key is then
     /// paid again if the database lacks it. It needs --group-key [default: all debits].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
@@ -109,6 +113,7 @@ impl Connect {
         let options = PayerOptions {
             horizon: self.horizon,
             group_key: group_key.map(|it| it.key),
+            is_apart: self.apart,
             heeded: None,
             has_copies: true,
         };

@@ -141,7 +141,9 @@ fn also_if_only_a_third_wallet_leads_to_that_one() {
     assert_eq!(copy.order("payments", "INV-42", payment(&folder, other)).0, 409);
     assert_eq!(copy.call("payments?reference=INV-42", None).1["status"], "applied");
     assert_eq!(copy.order("payments", "INV-43", payment(&folder, other)).0, 200);
-    let apart = start(&folder, &[other], &format!("--group-key {BOB}"));
+    let rekeyed = start(&folder, &[other], &format!("--group-key {BOB}"));
+    assert_eq!(rekeyed.order("payments", "INV-42", payment(&folder, other)).0, 409);
+    let apart = start(&folder, &[other], &format!("--group-key {BOB} --apart"));
     assert_eq!(apart.order("payments", "INV-42", payment(&folder, other)).0, 200);
 }
 
@@ -352,6 +354,9 @@ fn markers_that_a_loss_has_undone_are_made_again() {
     let both = start(&folder, &[ALICE, BOB], &options);
     assert_eq!(both.order("payments", "LOST", payment(&folder, ALICE)).0, 200);
     let _localnet = go_back(localnet);
+    // Another copy makes as many links as were lost.
+    let other = start(&folder, &[ALICE, "localnet/wallets/carol.key"], &options);
+    assert_eq!(other.order("payments", "OTHER", payment(&folder, ALICE)).0, 200);
     // This makes it read its wallets, as it would within a minute.
     eventually("it has noticed", || both.call("payments?reference=NONE", None).0 == 404);
     assert_eq!(both.order("payments", "NEW", payment(&folder, ALICE)).0, 200);

@@ -164,6 +164,7 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
         "to,reference,amount,memo\n@,Rent Jan 15, 2027,R$ 950",
         "to,reference,amount,memo\n@,Rent Jan 15, 2027,$950.00 USD",
         "to,reference,amount,memo\n@,Rent Jan 15, 2027,950 dollars",
+        "to,reference,amount,memo\n@,Rent Jan 15,2027,$950 USD",
         "to,reference,amount,memo\n@,Rent January,2027,pesos 950,",
         "to,reference,amount,memo\n@,Rent January,2027,950.00 usd",
         "to,reference,amount,memo\n@,Rent January,2027,Rs 950.00",

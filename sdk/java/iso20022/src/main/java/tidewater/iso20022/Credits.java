@@ -102,6 +102,7 @@ final class Credits {
     boolean isDirect =
         legs.stream().allMatch(it -> it.from().equals(first.from()) && it.amount().currency().equals(first.amount().currency()));
     return order.signers().get(0).wallet().equals(first.from())
+        && (legs.size() == 1 || !first.from().equals(last(order).to()))
         && (isDirect || (legs.size() == 2 && first.to().equals(last(order).from())))
         && legs.stream().filter(it -> it.to().equals(last(order).to())).count() == 1;
   }
