@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from dataclasses import replace
+from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
@@ -639,6 +640,39 @@ def test_a_veto_that_a_loss_has_undone_is_made_again(start_in_version_5):
         assert payer.pay("NEXT") == "applied"
         payer.lose_outbox()
         assert payer.pay("R", TOO_MUCH) == "rejected"
+
+
+def verify_an_undone_proof(start, end_the_epoch):
+    alice = "localnet/wallets/alice.key"
+    with start() as localnet:
+        fund(localnet, alice)
+        localnet.run("balance", alice, "--proof", "proof.json")
+        received = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        os.kill(localnet.processes[0], signal.SIGKILL)
+    accept_loss(localnet)
+    with start() as localnet:
+        end_the_epoch(localnet)
+        localnet.run("status")
+        return exit_code(localnet, f"verify proof.json --received {received}")
+
+
+def test_no_date_saves_a_proof_that_a_loss_has_undone(start):
+    def wait(localnet):
+        while localnet.client().balance(localnet.wallet("bob").address, "USD").height < 30:
+            time.sleep(0.2)
+
+    assert verify_an_undone_proof(start, wait) == 1
+
+
+def test_nor_if_an_amendment_has_ended_that_epoch(start_in_version_5):
+    def raise_version(localnet):
+        for _ in range(10):
+            fund(localnet, PROVIDER, "1")
+        amend(localnet, "raise", "--raise-version", "6")
+
+    code = verify_an_undone_proof(start_in_version_5, raise_version)
+    with expect_failure("twice-4", "it verifies"):
+        assert code != 0, "it verifies"
 
 
 def test_a_reading_that_was_ahead_of_our_clock_ages(localnet, monkeypatch):

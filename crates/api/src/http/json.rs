@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 use super::schema;
 
 /// Why a call failed or a transfer was refused, and what to do about it.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
     /// One of the names in docs/api.md.
     pub reason: String,
@@ -52,7 +52,7 @@ pub enum Status {
 }
 
 /// What a validator says of one transfer.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Answer {
     /// Null for bytes that are no transfer.
     #[schema(value_type = Option<String>)]
@@ -121,7 +121,7 @@ impl From<rpc::Answer> for Answer {
 
 /// A transfer's bytes, and its fields for convenience. A receipt vouches for
 /// the bytes alone.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Transfer {
     /// Its name.
     #[schema(value_type = String)]

@@ -9,7 +9,7 @@ use serde_json::json;
 use tidewater_client::{
     AccountStatement, Client, Proof, ProofError, Proven, ReadError, SavedHandovers,
 };
-use tidewater_protocol::{Committee, Currency, Epoch, Epochs, ReceiptError, Timestamp};
+use tidewater_protocol::{Committee, Currency, Epochs, ReceiptError, Timestamp};
 
 use super::account;
 use crate::connection::{Chain, Connection};
@@ -77,32 +77,16 @@ impl Supply {
 }
 
 #[derive(Args)]
-pub struct Received {
-    /// When you got the file, by your own records. Signers that retired after that still count.
-    /// A day without a time means its end.
-    #[arg(long, value_name = "DATE", value_parser = dates::parse_latest)]
-    received: Option<Timestamp>,
-}
-
-impl Received {
-    /// The epochs up to the signers', if the file came before that had ended.
-    pub fn epochs_then(&self, epochs: &Epochs, signers: Epoch) -> Option<Epochs> {
-        let end = epochs.handovers_after(signers).first()?.statement.last.date();
-        (self.received? <= end).then(|| {
-            Epochs::assume(epochs.first().clone(), SavedHandovers::up_to(epochs, signers).handovers)
-        })
-    }
-}
-
-#[derive(Args)]
 pub struct Verify {
     /// A file from the --proof of `statement`, `balance` or `supply`.
     file: PathBuf,
     /// Print a statement as CSV.
     #[arg(long)]
     csv: bool,
-    #[command(flatten)]
-    received: Received,
+    /// When you got the file, by your own records. Signers that retired after that still count.
+    /// A day without a time means its end.
+    #[arg(long, value_name = "DATE", value_parser = dates::parse_latest)]
+    received: Option<Timestamp>,
     #[command(flatten)]
     chain: Chain,
 }
@@ -126,20 +110,27 @@ impl Verify {
             "cannot verify it: the handovers up to its epoch, or up to the trusted one, are missing; \
              `tidewater status` fetches them"
         );
+        // A handover that changes nothing follows an accepted loss, which may have undone what was signed.
+        let signers = epochs.committee(proof.epoch());
+        let next = epochs.handovers_after(proof.epoch()).first().map(|it| &it.statement);
+        let end = next
+            .filter(|next| signers.is_some_and(|it| *it.configuration() != next.configuration))
+            .map(|it| it.last.date());
         // All known handovers must have their say, since only they show where its epoch ended.
         let mut verdict = proof.clone().verify(&epochs);
         let has_retired =
             matches!(verdict, Err(ProofError::Receipt(ReceiptError::NeedsRenewal(_))));
-        if has_retired && let Some(then) = self.received.epochs_then(&epochs, proof.epoch()) {
-            epochs = then;
+        if has_retired && self.received.zip(end).is_some_and(|(received, end)| received <= end) {
+            let then = SavedHandovers::up_to(&epochs, proof.epoch());
+            epochs = Epochs::assume(epochs.first().clone(), then.handovers);
             verdict = proof.verify(&epochs);
         }
         match verdict {
             Ok(proven) => show(proven, self.csv, epochs.newest(), output),
             Err(ProofError::Receipt(ReceiptError::NeedsRenewal(epoch))) => bail!(
                 "cannot verify it: it is signed in epoch {epoch}, which has ended, and retired keys \
-                 can sign anything; if you had the file before that, give --received, or else ask for \
-                 a new proof of the same dates"
+                 can sign anything; if you had the file before that, and no loss was accepted, give \
+                 --received, or else ask for a new proof of the same dates"
             ),
             Err(why) => forged(why.to_string()),
         }

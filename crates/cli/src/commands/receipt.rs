@@ -10,7 +10,6 @@ use tidewater_client::{Client, FullId, Resolution, SavedHandovers, SubmitError, 
 use tidewater_protocol::{Genesis, ReceiptError};
 
 use super::outbox_folder::OutboxFolder;
-use super::proof::Received;
 use super::verdict::Verdict;
 use crate::connection::{Chain, Connection};
 use crate::files;
@@ -45,8 +44,6 @@ pub enum Receipt {
         #[arg(long)]
         id: Option<FullId>,
         #[command(flatten)]
-        received: Received,
-        #[command(flatten)]
         chain: Chain,
     },
     /// Replace a saved receipt by today's proof of the same outcome.
@@ -76,9 +73,7 @@ impl Receipt {
                     None => absent(&genesis, output),
                 }
             }
-            Self::Verify { file, id, received, chain } => {
-                verify(&file, id, &received, &chain, output)
-            }
+            Self::Verify { file, id, chain } => verify(&file, id, &chain, output),
             Self::Renew { file, connection } => renew(&file, &connection, output).await,
         }
     }
@@ -104,7 +99,6 @@ struct Renewed<'a> {
 fn verify(
     file: &Path,
     id: Option<FullId>,
-    received: &Received,
     options: &Chain,
     output: Output,
 ) -> anyhow::Result<Ending> {
@@ -127,21 +121,12 @@ fn verify(
     );
     let followed = followed.map_err(|why| anyhow::anyhow!("one of its handovers is false: {why}"));
     let id = id.map(|id| sent_ids::complete(options.genesis.path(), id));
-    let has_retired =
-        |why: &anyhow::Error| matches!(why.downcast_ref(), Some(ReceiptError::NeedsRenewal(_)));
-    // All known handovers must have their say, since only they show where its epoch ended.
-    let mut proven = followed.and_then(|()| verdict.clone().verify(id, &epochs));
-    if proven.as_ref().is_err_and(has_retired)
-        && let Some(then) = verdict.epoch().and_then(|it| received.epochs_then(&epochs, it))
-    {
-        proven = verdict.verify(id, &then);
-    }
-    match proven {
+    match followed.and_then(|()| verdict.verify(id, &epochs)) {
         Ok(verdict) if verdict.is_only_absent() => absent(&genesis, output),
         Ok(verdict) => verdict.show(epochs.newest(), output),
-        Err(why) if has_retired(&why) => Err(why.context(
-            "cannot verify it, unless --received says that you had it before its epoch ended",
-        )),
+        Err(why) if matches!(why.downcast_ref(), Some(ReceiptError::NeedsRenewal(_))) => {
+            Err(why.context("cannot verify it"))
+        }
         Err(why) => {
             let value = json!({ "status": "forged", "message": why.to_string() });
             output.show(&value, format!("NOT A VALID RECEIPT: {why}"))?;

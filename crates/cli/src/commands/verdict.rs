@@ -14,7 +14,7 @@ use crate::output::{self, Ending, Output};
 
 /// The HTTP API's answer, so that either can be given to `receipt verify`,
 /// with f+1 signatures for "expired" where the API has one.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Verdict {
     #[serde(flatten)]
     answer: json::Answer,

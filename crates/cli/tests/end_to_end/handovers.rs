@@ -181,14 +181,6 @@ fn saved_receipts_verify_offline(folder: &Folder) {
     }
     for file in ["oldest.json", "epoch-1.json"] {
         folder.run(&format!("receipt verify {file}")).assert_fails_with("tidewater receipt renew");
-        let received = |date: &str| folder.run(&format!("receipt verify {file} --received {date}"));
-        let saved: Value = serde_json::from_str(&folder.read(file)).unwrap();
-        let receipt: tidewater_protocol::Receipt =
-            serde_json::from_value(saved["receipt"].clone()).unwrap();
-        let paid = std::time::UNIX_EPOCH
-            + std::time::Duration::from_micros(receipt.results.statement.date().0);
-        assert_eq!(received(&humantime::format_rfc3339_micros(paid).to_string()).code, 0);
-        received("2999-01-01").assert_fails_with("tidewater receipt renew");
     }
     for file in ["epoch-4.json", "renewed.json"] {
         assert_eq!((folder.run(&format!("receipt verify {file}")).code, alone(file).code), (0, 0));
