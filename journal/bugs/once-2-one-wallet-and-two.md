@@ -19,7 +19,7 @@ If B had paid a key, and the caller repeated it with `from` A at a copy that had
 
 **Fix.** Before a copy pays, *links* lead from each of its wallets to all the others: one wallet names all in markers, and all name that one. Every survey follows them, with the member's pass that the feed needs anyway.
 A survey that lacks a link is older than every payment after it, so the claims cover those, and no new wait is needed. With `--apart`, only the given group key's links count, so wallets can still part.
-At first `--group-key` alone did that. A tester saw that the manual asks for it after a change of keys, which then dropped the links.
+At first `--group-key` alone did that. A tester saw that the manual asks for it after a change of keys, which then dropped the links (repay-2).
 
 | also weighed | why not |
 |---|---|
@@ -30,7 +30,7 @@ At first `--group-key` alone did that. A tester saw that the manual asks for it 
 **Tests.** `a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it` has lost its mark, and is otherwise unchanged. It gives `--group-key` to one copy only, against the manual, so alone it did not show the usual case.
 `also_if_only_a_third_wallet_leads_to_that_one` and `also_if_that_wallet_is_added_to_another_copy_later` do.
 
-**Cost.** One more marker for each wallet, also with `--group-key`, and no wallet pays until every signer has made its own. A copy reads every wallet that was ever linked, and one with a single wallet asks its database once more for each payment.
+**Cost.** One more marker for each wallet, also with `--group-key`, and no wallet pays until every signer has made its own (repay-4). To go on without would let a copy with only that wallet pay twice. A copy reads every wallet that was ever linked, and one with a single wallet asks its database once more for each payment.
 
 ## What is left
 

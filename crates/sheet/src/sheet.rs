@@ -221,8 +221,11 @@ impl Header {
         let is_text = |&it: &usize| {
             it != to && Some(it) != currency && !typed.contains(&format!("\"{}\"", cell(it)))
         };
-        // With two of those signs, no words around a later number make it a memo.
-        let is_split = || are_digits(amount) && is_misshapen();
+        // With two of those signs, or in a date, no words around a later number make it a memo.
+        let is_split = || {
+            are_digits(amount)
+                && (is_misshapen() || (place > 0 && is_date(cell(place - 1), amount)))
+        };
         let mut numbers = (place + 1..cells.len()).filter(|&it| {
             could_be_amount(cell(it))
                 || (cell(it).contains(|it: char| it.is_ascii_digit()) && is_split())
@@ -259,6 +262,12 @@ impl Header {
         }
         Ok(picked)
     }
+}
+
+/// As `Rent Jan 15` and `2027` are.
+fn is_date(text: &str, year: &str) -> bool {
+    let day = text.rsplit_once(' ').and_then(|it| it.1.parse::<u8>().ok());
+    matches!((day, year.parse()), (Some(1..=31), Ok(2001..=2099_u16)))
 }
 
 /// As `950`, `$950`, `USD 950` and `950.00 dollars` could, but not `rent 01.2027`.

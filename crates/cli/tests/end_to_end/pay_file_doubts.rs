@@ -165,6 +165,7 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
         "to,reference,amount,memo\n@,Rent Jan 15, 2027,$950.00 USD",
         "to,reference,amount,memo\n@,Rent Jan 15, 2027,950 dollars",
         "to,reference,amount,memo\n@,Rent Jan 15,2027,$950 USD",
+        "to,reference,amount,memo\n@, Rent Jan 15, 2027, pesos 950",
         "to,reference,amount,memo\n@,Rent January,2027,pesos 950,",
         "to,reference,amount,memo\n@,Rent January,2027,950.00 usd",
         "to,reference,amount,memo\n@,Rent January,2027,Rs 950.00",
@@ -192,6 +193,16 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
     ] {
         assert_eq!(run(text).json(0)["total"]["USD"], "100.00", "{text}");
     }
+}
+
+#[test]
+fn also_if_the_row_has_the_shape_of_a_sound_one() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let run = pay(&folder, "to,reference,amount,memo\n@,Rent January,2027,pesos 950", "--dry-run");
+    tidewater_testkit::expect_failure("repay-5", "it is taken", || {
+        assert!(run.code != 0, "it is taken")
+    });
 }
 
 #[test]

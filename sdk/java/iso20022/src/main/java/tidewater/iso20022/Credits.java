@@ -95,15 +95,20 @@ final class Credits {
     return Proof.of(bank.client(), found.get(0)).orElseThrow();
   }
 
-  /** Whether its first leg is its payer's, and its last is all that we got for that: directly, or through one other. */
+  /** Whether its first leg is its payer's, and its last is all that we got for that: directly, or through a provider. */
   private static boolean hasOnePayer(Order order) {
     List<Leg> legs = order.action().legs();
     Leg first = first(order);
     boolean isDirect =
         legs.stream().allMatch(it -> it.from().equals(first.from()) && it.amount().currency().equals(first.amount().currency()));
+    Leg last = last(order);
+    boolean isExchange =
+        legs.size() == 2
+            && first.to().equals(last.from())
+            && !first.from().equals(last.to())
+            && !first.amount().currency().equals(last.amount().currency());
     return order.signers().get(0).wallet().equals(first.from())
-        && (legs.size() == 1 || !first.from().equals(last(order).to()))
-        && (isDirect || (legs.size() == 2 && first.to().equals(last(order).from())))
+        && (isDirect || isExchange)
         && legs.stream().filter(it -> it.to().equals(last(order).to())).count() == 1;
   }
 

@@ -35,12 +35,13 @@ class ShapesTest extends GatewayFixture {
             submit(client.draft(List.of(leg(carol, bob, 100), leg(bob, carol, 5), leg(bob, alice, 100))), carol.signer(), bob.signer()),
             submit(client.draft(List.of(leg(bob, alice, 100), leg(bob, alice, 5))), bob.signer()),
             submit(client.draft(List.of(leg(alice, bob, 1), leg(bob, alice, 100))), alice.signer(), bob.signer()),
+            submit(client.draft(List.of(leg(carol, bob, 1), leg(bob, alice, 100))), carol.signer(), bob.signer()),
             submit(client.draft(List.of(leg(bob, carol, 1), leg(bob, alice, 100))), bob.signer()));
     String settings = "17.05\nbank.BANKGB22 = localnet/wallets/bob.key\nbank.BANKFRPP = localnet/wallets/carol.key"
         + "\nbank.BANKDEFF = localnet/wallets/alice.key";
     String message = Files.readString(EXAMPLE.resolve("pacs.004.xml")).replace("MXN", "USD");
     for (int index = 0; index < uetrs.size(); index++) {
-      assertEquals(List.of(index < 3 ? "PDNG NARR" : "ACSC NARR"), run(settings, message.replace(UETR, uetrs.get(index))));
+      assertEquals(List.of(index < 4 ? "PDNG NARR" : "ACSC NARR"), run(settings, message.replace(UETR, uetrs.get(index))));
     }
   }
 
