@@ -642,15 +642,22 @@ def test_a_veto_that_a_loss_has_undone_is_made_again(start_in_version_5):
         assert payer.pay("R", TOO_MUCH) == "rejected"
 
 
+def height_of(localnet):
+    return localnet.client().balance(localnet.wallet("bob").address, "USD").height
+
+
 def verify_an_undone_proof(start, end_the_epoch):
     alice = "localnet/wallets/alice.key"
     with start() as localnet:
         fund(localnet, alice)
         localnet.run("balance", alice, "--proof", "proof.json")
         received = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        proven = height_of(localnet)
         os.kill(localnet.processes[0], signal.SIGKILL)
     accept_loss(localnet)
     with start() as localnet:
+        while height_of(localnet) < proven:
+            time.sleep(0.2)
         end_the_epoch(localnet)
         localnet.run("status")
         return exit_code(localnet, f"verify proof.json --received {received}")
@@ -658,16 +665,14 @@ def verify_an_undone_proof(start, end_the_epoch):
 
 def test_no_date_saves_a_proof_that_a_loss_has_undone(start):
     def wait(localnet):
-        while localnet.client().balance(localnet.wallet("bob").address, "USD").height < 30:
-            time.sleep(0.2)
+        while localnet.client().epochs.newest.epoch == 0:
+            localnet.run("status")
 
     assert verify_an_undone_proof(start, wait) == 1
 
 
 def test_nor_if_an_amendment_has_ended_that_epoch(start_in_version_5):
     def raise_version(localnet):
-        for _ in range(10):
-            fund(localnet, PROVIDER, "1")
         amend(localnet, "raise", "--raise-version", "6")
 
     code = verify_an_undone_proof(start_in_version_5, raise_version)
