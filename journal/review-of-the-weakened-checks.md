@@ -11,6 +11,7 @@ The reviewer wrote none of those changes. One restored check found a bug at once
 | known-45: ordering-6's test | A gap of 10 to 19 s, or over 100 s. Any other failure in the same four seeds. | Under 12 s, with that cause, and no other finding in any seed. ordering-12's test had no cap either, and now has the campaign's 4.5 s. |
 | known-47: a coded deletion | A piece or a copy that was deleted and stored again within one task. | The store records whether each write was a deletion, and each deletion is judged. |
 | known-48: damaged blocks of an ended epoch | No test had that fault. | `h5_damaged_blocks_of_an_ended_epoch_are_written_again` spoils the log, the chunks or both, at three stages. It passed at once. |
+| known-50: leaders that drag for a while | Any regression that seed 0 does not meet. Its limits hold in 13 of seeds 0 to 15, which are those with one election. | That test is unchanged. Four more seeds have the same limits, and 2.5 s more for each election that a liar wins. |
 | the drill | Any "whole" before its review had ended. | It also rebuilds before the harm, and whenever a member that has noticed a lack calls itself whole. Its first form gave every review 3 s, which nothing promises (known-4). |
 | the quotas (00e3e7e8) | Every signer of a batch in a block that only its leader had seen. | Only that leader is excused. |
 | the planted cut-off | A judge that was wrong by up to an hour. | The error is 1 ms beyond the second that the judge allows. The rule that nine in ten meet their cut-offs has a planted error too. |
@@ -27,6 +28,12 @@ The reviewer wrote none of those changes. One restored check found a bug at once
 | known-47: no joins in the node's tests | A join ends by restarting a process, which that harness lacks. No assertion changed. Tests of joins set their own lead, and the lab's processes join. |
 | known-48: version 1's messages | This build never votes in version 1, so it has no code for them to pin. `scripts/upgrade-check` runs the real old program. |
 | the late threads' seeds (08f866e5) | The same 16 seeds and scenarios must have no violation. A panic in any thread fails the scope. |
+
+## A check that was wrong
+
+`flood-100` failed in seed 22000000: the peak of memory in its second half was 2.7 times that in the first. Among 31 it was 2.2 times. Both peaks were 8,000 bytes, which is exactly one batch of a flooder, and 1.3% of the bound.
+Such a batch is taken once a minute, when a ban ends, and is held only for its check. Memory was sampled once a second, so chance decided which half saw one.
+It is now also sampled whenever a liar's batch goes to its check. The limit is the same.
 
 ## Five seeds that failed at 922273b3
 

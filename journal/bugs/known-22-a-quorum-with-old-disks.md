@@ -1,7 +1,14 @@
-# known-22: a quorum with old disks took up to 64 s to give receipts
+# known-22: a quorum with old disks gives no receipts until it has caught up
 
-**Still open.** No fix was tried. [Runs from outside](../../results/promise-runs.md) found it in protocol version 3: five of seven came back with disks that were 26 s old, and receipts resumed after 64, 23 and 14 s.
+**Still open.** [Runs from outside](../../results/promise-runs.md) found it in protocol version 3: five of seven came back with disks that were 26 s old, and receipts resumed after 64, 23 and 14 s.
+Later runs took under 4 s, since they had missed little.
 
-**Cause.** Two peers are too few to vouch for a checkpoint, so the five fetched every batch from those peers' buckets. That rule stands.
+**Cause.** The two that are left must supply all five with every batch. They are too few to vouch for a checkpoint, or to sign a receipt. The simulator shows that the wait grows with what was missed:
 
-**No test.** The same fault took 3.7 s at 52f5ae93. Two later runs, with archives in folders and about 29,000 transfers of 2 kB missed, took 1.7 and 2.6 s. Older disks or slower buckets may well bring the wait back.
+| transfers a second | 5,000 | 20,000 | 60,000 |
+|---|--:|--:|--:|
+| no receipt for, s | 2.8 | 7.9 | 22.2 |
+
+**No fix keeps the 10 s.** A receipt needs f+1 signers, so a returner must first fetch and execute all that it missed, however much that is. Serving one returner before the others would shorten the wait, but a liar could be that one. We did not build it.
+
+**Test.** `p6_holds_when_five_of_seven_return_with_disks_that_are_26_s_old` is expected to fail, by under 20 s.

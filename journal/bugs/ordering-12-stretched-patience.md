@@ -32,4 +32,7 @@ The mark is unchanged, so that part of the campaign can fail.
 **`leaders_that_stretch_the_patience_drag_only_for_a_while` holds by the luck of its seed.** A few more pings at the network's first start took it past its cap of 3 s.
 Those pings are needed only after a handover, and are now sent only then. That mends nothing here.
 
+**Among 31, only liars' wins matter.** In 13 of seeds 0 to 15 one election ended the attack, and no transfer waited for 2.8 s. With two the longest wait was 4.2 and 4.4 s, and with three 6.8 s.
+So a fix needs another kind of election, as [ordering-6](ordering-6-odds.md) does. Those seeds did not share their lots, since each network has a name of its own.
+
 **Bundling sooner does not help.** In seeds 0 to 59 with 16 validators, 13 miss at 48063309, and 14 with [signers' delays](../slow-signers.md). With a floor of 250 ms for being late, not 500, 17 did. So we kept the floor.

@@ -219,6 +219,24 @@ fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
     assert!(longest.as_millis() < 1_500, "they drag again, for up to {longest:?}");
 }
 
+/// The limits above hold in seed 0 because an honest validator wins its election. They must whenever
+/// one does, and each win of a liar may add only so much (ordering-12).
+#[test]
+fn they_drag_longer_only_by_the_elections_that_they_win() {
+    let situation = Situation::named("leaders-stretch-patience").unwrap();
+    passing(1..5, |seed| {
+        let mut scenario = situation.scenario(31, seed);
+        (scenario.workload.rate_per_s, scenario.workload.seconds) = (50.0, 20.0);
+        let run = all_acked(simulate(&scenario, None));
+        let [first, last] = [0, run.chain.len() - 1].map(|it| run.chain[it].header().draw);
+        let is_liars = |&draw: &u64| run.liars.contains(&scenario.winner_of(draw));
+        let added_s = 2.5 * (first + 1..=last).take_while(is_liars).count() as f64;
+        assert!(run.latencies(0.0..20.0).all(|it| it.as_secs_f64() < 3.0 + added_s));
+        assert!(run.latencies(9.0 + added_s..20.0).all(|it| it.as_millis() < 1_500));
+        run
+    });
+}
+
 /// A few seeds in a hundred miss the limit, and any change of timing picks others.
 #[test]
 fn leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed() {

@@ -113,3 +113,16 @@ fn l5_links_too_slow_to_be_measured_do_not_stop_the_network_or_slow_it_afterward
     network.heal();
     network.order_within(ms(5_000), network.running()[0]);
 }
+
+#[test]
+fn v2_blocks_that_all_arrive_or_are_checked_long_after_the_greatest_age_still_commit() {
+    for (delay_ms, slowness_ms) in [(6_000, 0), (12_000, 0), (0, 12_000), (1_400, 5_000)] {
+        let mut network = Network::local(4);
+        network.crash(network.leader());
+        network.meddle(move |letter| letter.delay = ms(delay_ms));
+        network.nodes.iter_mut().for_each(|node| node.slowness = ms(slowness_ms));
+        network.run(ms(30_000));
+        let height = network.log.len();
+        network.within(ms(3_600_000), |network| network.log.len() > height);
+    }
+}

@@ -40,6 +40,8 @@ pub struct Run {
     pub signature_work: BTreeMap<&'static str, u64>,
     /// The kinds of fault that were injected.
     pub faults: BTreeSet<FaultKind>,
+    /// The validators that they have made Byzantine.
+    pub liars: BTreeSet<u16>,
     /// What they did.
     pub effects: Effects,
     /// The committed blocks.

@@ -155,17 +155,21 @@ impl<'a> World<'a> {
         load.stability.review(&self.hosts, false, &self.around);
     }
 
-    fn judge(mut self, mut load: Load) -> Run {
-        let is_all_promised = !self.around.scenario.has(Widening::Amnesia);
+    fn check_history(&mut self, load: &mut Load, is_all_promised: bool) {
         if is_all_promised {
-            self.read_back_and_judge(&mut load);
+            self.read_back_and_judge(load);
         }
         if self.around.scenario.is_coded() {
-            self.await_coding(&mut load);
+            self.await_coding(load);
         }
         if is_all_promised && self.is_sound() && self.around.scenario.has(Widening::Archive) {
-            self.drill_rebuilds(&mut load);
+            self.drill_rebuilds(load);
         }
+    }
+
+    fn judge(mut self, mut load: Load) -> Run {
+        let is_all_promised = !self.around.scenario.has(Widening::Amnesia);
+        self.check_history(&mut load, is_all_promised);
         let Load { origin, clients, stability, held_bytes, .. } = load;
         let mut profile = std::mem::take(&mut self.around.profile);
         profile.failovers = clients.failovers();
@@ -200,6 +204,12 @@ impl<'a> World<'a> {
             bytes_by_kind: meter.bytes_by_kind.clone(),
             signature_work: meter.signature_work(),
             faults: scenario.faults.faults.iter().map(|fault| fault.kind).collect(),
+            liars: self
+                .around
+                .everyone()
+                .filter(|&it| !watch.is_honest(it))
+                .map(|it| it.0)
+                .collect(),
             effects: meter.effects.clone(),
             chain: watch.chain.clone(),
             log_length: watch.log_length_at(watch.chain.len()),
