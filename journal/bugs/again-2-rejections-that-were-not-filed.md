@@ -13,7 +13,7 @@ The connector's 409, its `GET` and the results of `pay-file` now say that a loss
 
 **Tests.** `test_nor_is_one_that_only_submit_a_look_up_or_pay_file_has_told`, through all three outboxes, `test_nor_does_pay_file_pay_what_its_folder_has_called_rejected`, and `a_rejection_that_a_copy_has_only_looked_up_outlasts_a_loss`.
 
-**Cost.** Two synced files for each row that `pay-file` calls rejected, also in a dry run. A `GET` of a rejection writes once.
+**Cost.** Two synced files for each row that `pay-file` calls rejected, also in a dry run. 3,000 such rows took 3.0 to 5.1 s, where they took 1.3 s. A `GET` of a rejection writes once.
 
 **Still open** if the teller cannot write to the outbox: `curl`, a bare client, another machine, an earlier release, or `submit` with another folder. `submit` and `receipt get` only warn of a folder that they cannot write, since it may be another user's.
 No outbox can mend that. After the loss, it and the ledger are the same whether the order was rejected, applied or never sent. In the last two cases the repeat must be paid.

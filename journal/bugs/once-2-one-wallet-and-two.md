@@ -31,6 +31,7 @@ At first `--group-key` alone did that. A tester saw that the manual asks for it 
 `also_if_only_a_third_wallet_leads_to_that_one` and `also_if_that_wallet_is_added_to_another_copy_later` do.
 
 **Cost.** One more marker for each wallet, also with `--group-key`, and no wallet pays until every signer has made its own (repay-4). To go on without would let a copy with only that wallet pay twice. A copy reads every wallet that was ever linked, and one with a single wallet asks its database once more for each payment.
+With one wallet on PostgreSQL, 40,000 payments took 2.7 to 3.8 s, and 3.1 to 3.5 s before. Each ran three times, in turn, on three cores.
 
 ## What is left
 

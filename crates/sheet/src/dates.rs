@@ -99,8 +99,8 @@ impl Date {
             && numbers.iter().filter(|it| YEARS.contains(it)).count() <= 1
             && words.len() <= MAX_WORDS
             && !is_code(day)
-            // A weekday is set off by a space.
-            && (day.contains(' ') || words.iter().filter(|it| it.len() > 2).count() <= 1)
+            // A weekday comes with a day, and is set off by a space.
+            && ((day.contains(' ') && numbers.iter().any(|it| *it <= 31)) || words.iter().filter(|it| it.len() > 2).count() <= 1)
             && (numbers.len() > 1 || words.iter().any(|it| it.len() > 2));
         let numbers = numbers.iter().map(|it| it % 100);
         let mut numbers = Vec::from_iter(numbers.chain(minute.map(|it| FIRST_MINUTE + it)));
@@ -188,6 +188,7 @@ mod tests {
             SAL-JAN-7 > SAL-JUN-7|SALJAN-7 > SALFEB-7|Rent January 2027 > Rent February 2027|\
             Loyer juin 2027 > Loyer juillet 2027|SALARY-2027-01 > SALARY-2027-02|\
             PAY-2027-01-02 > PAY-2027-02-01|VAT-DE-2027-01 > VAT-FR-2027-01|A > B|FIRST > 1-2|\
+            Pensja VII 2027 > Pensja VIII 2027|Mzda cerven 2027 > Mzda cervenec 2027|\
             Manager Salary Feb 2027 > Manager Salary Mar 2027|ACME-BILL-7 > ACME-BILL-7-2|\
             2027-01 > SALARY-2027-02|INV-7 > 2027-02|INV-500 > 2027-02|SAL-2027-01-007 > 2027-01|\
             PAY 2027-01-15 10:30 > PAY 2027-01-15 11:30|X7K2QP > B2M7ZA|RENT-Q1-2027 > RENT-Q2-2027";

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
-use tidewater_protocol::TransferId;
+use tidewater_protocol::{Currency, Reference, TransferId};
 
 use crate::connector::Connector;
 use crate::harness::{ALICE, BOB, Folder, eventually, signal};
@@ -383,4 +383,23 @@ fn another_wallets_rejection_hides_no_payment() {
         assert_eq!(copy.call(&format!("payments?reference={key}"), None).1["status"], "applied");
         assert_eq!(copy.order("payments", key, payment(&folder, payer)).1["status"], "applied");
     }
+}
+
+#[test]
+fn nor_one_that_no_outbox_has_made() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = folder.client();
+        let mut order = client.order(folder.wallet(BOB).id(), Currency::USD, 100).await;
+        order.reference = Reference::from_text("KEY").unwrap();
+        client.submit(folder.wallet(ALICE).sign(&order).unwrap()).await.unwrap();
+    });
+    folder
+        .run(&format!("--json send --from {BOB} --to {BOB} --amount 9000000 --reference KEY"))
+        .json(3);
+    let found = start(&folder, &[ALICE, BOB], "").call("payments?reference=KEY", None).1;
+    tidewater_testkit::expect_failure("repay-9", "rejected", || {
+        assert_ne!(found["status"], "rejected")
+    });
 }
