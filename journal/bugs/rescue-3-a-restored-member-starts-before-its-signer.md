@@ -10,7 +10,7 @@ A backup from before `--drop-incomplete` passed [rescue-5](rescue-5-a-backup-fro
 **Fix (H12).** The validator asks as soon as the signer is back, before it uses the mark, and restarts if there is news. Before version 6 it exchanges nothing with its peers until then.
 That alone would bring [core-4](core-4-start-without-the-signer-serves-nobody.md) back, so it also asks them. If a quorum of the others has accepted no loss in this epoch, it follows the log as before.
 
-Our first fix read the archive's copy. That failed if the archive was restored too, and is deleted.
+Our first fix read the archive's copy. That failed if the archive was restored too. We deleted it, and [unloss-2](unloss-2-a-damaged-record-at-the-signer.md) brought it back.
 
 A signer of b1e7e849 closes the connection at the question. If that happens three times while its other connections stay up, it counts as knowing of no loss.
 

@@ -66,10 +66,10 @@ impl Node {
 
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
-        identity.take_up_loss(config, &store, &*archiving.objects)?;
+        let (loss, recall) = identity.recall_loss(config, &store, &*archiving.objects, &custody)?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
             archiving.recover(&identity, &opening)?;
-        let recall = identity.recall_loss(config, &store, &custody)?;
+        identity.go_by(loss, config, &store)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();
         let (committee, me, metrics) = (seat.committee.clone(), seat.me(), Arc::default());

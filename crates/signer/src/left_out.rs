@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Digest, Epoch, Height, Round, SignerSet};
 
 use crate::Keys;
+use crate::files::blame;
 use crate::mark_file::MarkFile;
 
 /// What the validator's operator has decided.
@@ -53,7 +54,12 @@ impl LeftOutFile {
     }
 
     pub(crate) fn read(&self) -> io::Result<Option<LeftOut>> {
-        Ok(if fs::exists(&self.path)? { MarkFile::open(&self.path, self.secret)?.1 } else { None })
+        let read = || {
+            let problem = "it is damaged; delete it once the epoch of the accepted loss has ended";
+            let found = MarkFile::open(&self.path, self.secret)?.1;
+            found.ok_or_else(|| blame(&self.path)(io::Error::other(problem)))
+        };
+        fs::exists(&self.path)?.then(read).transpose()
     }
 
     pub(crate) fn write(&self, left_out: &LeftOut) -> io::Result<()> {

@@ -124,15 +124,23 @@ impl Marks {
 
     /// Like [`Self::accept_loss`], it needs the consent of the signer's operator.
     pub(crate) fn leave_out(&mut self, network: NetworkId, left_out: &LeftOut) -> io::Result<()> {
-        let mark = self.get(network);
-        if mark.loss.is_none() && !mark.is_blank_since(mark.anchor) {
+        if !self.may_accept_loss(network) {
             return Err(io::Error::other("it still has its mark"));
         }
         self.left_out.write(left_out)
     }
 
     pub(crate) fn left_out(&self, network: NetworkId) -> io::Result<Option<LeftOut>> {
-        Ok(self.left_out.read()?.filter(|it| self.get(network).epoch <= it.epoch))
+        match self.left_out.read() {
+            // Its first write may have been cut short.
+            Err(_) if self.may_accept_loss(network) => Ok(None),
+            read => Ok(read?.filter(|it| self.get(network).epoch <= it.epoch)),
+        }
+    }
+
+    fn may_accept_loss(&self, network: NetworkId) -> bool {
+        let mark = self.get(network);
+        mark.loss.is_some() || mark.is_blank_since(mark.anchor)
     }
 
     pub(crate) fn sync(&mut self) -> io::Result<()> {

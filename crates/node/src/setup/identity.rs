@@ -85,24 +85,45 @@ impl Identity {
         self.loss.iter().try_for_each(|it| it.write(&config.data))
     }
 
-    /// Takes the signer's record of an accepted loss, and refuses a folder that may hold what that has
-    /// undone. If the signer does not answer, it returns the way to ask it later.
+    /// Does the same, and asks the signer for its record of an accepted loss. If that does not answer,
+    /// the archive's must do for now, and there is a way to ask again.
     pub(crate) fn recall_loss(
         &mut self,
         config: &NodeConfig,
         store: &Store,
+        archive: &dyn Objects,
         custody: &Custody,
-    ) -> Result<Option<LateRecall>, NodeError> {
-        let seat = self.seat_in(Epochs::assume(self.founders.clone(), store.handovers()));
-        let Ok(recalled) = AcceptedLoss::recall(custody, &seat) else {
-            return Ok(Some(LateRecall::new(seat, self.loss.clone())));
-        };
+    ) -> Result<(Option<AcceptedLoss>, Option<LateRecall>), NodeError> {
+        self.take_up_loss(config, store, archive)?;
+        let seat = self.seat_of(store);
+        if let Ok(recalled) = AcceptedLoss::recall(custody, &seat) {
+            return Ok((recalled, None));
+        }
+        // From version 6, the others have begun a new epoch within seconds of a loss.
+        let is_due = !seat.committee.configuration().knows_losses() && seat.loss.is_none();
+        let archived = is_due.then(|| AcceptedLoss::archived(self, archive)).flatten();
+        let archived = archived.filter(|it| it.holds_in(&seat));
+        let late = LateRecall::new(seat, archived.clone().or(self.loss.clone()));
+        Ok((archived, Some(late)))
+    }
+
+    /// Goes by the loss that was `recalled`, unless the folder may hold what that has undone.
+    pub(crate) fn go_by(
+        &mut self,
+        recalled: Option<AcceptedLoss>,
+        config: &NodeConfig,
+        store: &Store,
+    ) -> Result<(), NodeError> {
         if let Some(loss) = recalled.filter(|it| self.loss.as_ref() != Some(it)) {
-            self.check_folder(&loss, config, &seat, highest_rank(store)?)?;
+            self.check_folder(&loss, config, &self.seat_of(store), highest_rank(store)?)?;
             loss.write(&config.data)?;
             self.loss = Some(loss);
         }
-        Ok(None)
+        Ok(())
+    }
+
+    fn seat_of(&self, store: &Store) -> Seat {
+        self.seat_in(Epochs::assume(self.founders.clone(), store.handovers()))
     }
 
     /// See [`AcceptedLoss::check_backup`]. A folder whose record is damaged is no backup from before it.

@@ -204,7 +204,9 @@ impl<'a> Core<'a> {
                 if epoch != self.seat.committee.epoch() => {}
             Arrival::Message { from, .. } if self.seat.leaves_out(from) => {}
             Arrival::Message { from, message: Message::Loss(it), .. } => self.on_loss(from, it),
-            Arrival::Message { .. } | Arrival::Answer(_, Input::Arriving { .. }, _)
+            Arrival::Message { .. }
+            | Arrival::Speakers(_)
+            | Arrival::Answer(_, Input::Arriving { .. }, _)
                 if self.inquiry.is_some() => {}
             Arrival::Speakers(speakers) => {
                 let now = self.parts.clock.now().uptime;

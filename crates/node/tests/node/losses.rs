@@ -324,6 +324,32 @@ fn h12_no_backup_of_a_folder_or_an_archive_brings_undone_blocks_back() {
 }
 
 #[test]
+fn h12_nor_does_one_give_void_receipts_if_its_signer_is_away_or_has_a_damaged_record() {
+    let (mut testnet, void) = after_a_loss(of_version_5(), 5);
+    go_on_without_member_0(&mut testnet);
+    testnet.stop(1);
+    let config = testnet.configs[1].clone();
+    fs::write(testnet.mark_path(1).with_extension("left-out"), [0; 8192]).unwrap();
+    find_again(&testnet, 1, "data");
+    let refusal = Node::start(&config, Hooks::default()).err();
+    assert!(matches!(refusal, Some(NodeError::HoldsUndoneBlocks)), "{refusal:?}");
+
+    find_again(&testnet, 1, "archive");
+    let _away = move_signer_out(&mut testnet, 1);
+    (0..2).for_each(|index| testnet.start(index, Hooks::default()));
+    wait_until("they are linked", || {
+        (2..4).all(|it| {
+            testnet.metric(1, &format!("tidewater_peer_up{{peer=\"{it}\"}}")) == Some(1.0)
+        })
+    });
+    let api = config.api.listen;
+    wait_until("it knows that it is cut off", || {
+        crate::harness::get(api, "/v1/handovers").0 == 503
+    });
+    assert!(!has_receipt(&testnet, 1, &void), "it gives a void receipt");
+}
+
+#[test]
 fn h12_a_further_backup_that_turns_up_in_time_is_kept() {
     let (mut testnet, saved) = after_a_loss(of_version_5(), 5);
     accept_loss(&testnet.configs[1], testnet.genesis.hash()).unwrap();
