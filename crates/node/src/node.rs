@@ -23,7 +23,7 @@ use crate::parts::{Parts, guests_of};
 use crate::ports::Ports;
 use crate::queries::{Progress, Queries};
 use crate::roster::Rosters;
-use crate::setup::{Custody, Identity, store_trusted_handovers};
+use crate::setup::{Custody, Identity, newest_trusted_handover, store_trusted_handovers};
 use crate::signer::Signer;
 use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
 use crate::turn_file::TurnFile;
@@ -171,7 +171,7 @@ fn log_start(config: &NodeConfig, parts: &Parts) {
     );
 }
 
-/// Plans for the newest configuration in the data folder. The setting must fit that one or that of
+/// Plans for the newest configuration that it knows. The setting must fit that one or that of
 /// genesis: a network that has amended itself beyond our setting still needs us.
 fn plan_memory(
     disk: &Arc<dyn Disk>,
@@ -180,12 +180,16 @@ fn plan_memory(
     accounts: usize,
 ) -> Result<MemoryPlan, NodeError> {
     let secret = identity.keyring.first().storage_secret();
-    let newest = Store::newest_handover(disk.clone(), identity.of_folder(), &secret)?;
+    let stored = Store::newest_handover(disk.clone(), identity.of_folder(), &secret)?;
+    let trusted = config.trusted_handovers.as_deref().map(newest_trusted_handover).transpose()?;
+    let known = stored
+        .iter()
+        .map(|it| &it.statement)
+        .chain(trusted.iter().flatten().map(|it| &it.statement));
     let founding = identity.founders.configuration();
-    let current = newest.as_ref().map_or(founding, |it| &it.statement.configuration);
+    let current = known.max_by_key(|it| it.epoch).map_or(founding, |it| &it.configuration);
     let memory = MemoryPlan::fit(config, current, accounts);
-    let is_known = newest.is_some() || config.trusted_handovers.is_none();
-    if is_known && MemoryPlan::fit(config, founding, accounts).check(founding).is_err() {
+    if MemoryPlan::fit(config, founding, accounts).check(founding).is_err() {
         memory.check(current)?;
     }
     Ok(memory)

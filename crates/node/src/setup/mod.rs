@@ -27,5 +27,5 @@ pub use keys::ValidatorKeys;
 pub use network::{Network, NetworkPlan, Site};
 pub use new_signer::{prepare_signer, set_up_signer};
 pub(crate) use opening::OpeningFile;
-pub(crate) use trust::store_trusted_handovers;
+pub(crate) use trust::{newest_trusted_handover, store_trusted_handovers};
 pub use waiting_signer::WaitingSigner;

@@ -21,6 +21,11 @@ struct Saved {
     handovers: Vec<CertifiedHandover>,
 }
 
+/// The last handover at `path`. It has not been verified.
+pub(crate) fn newest_trusted_handover(path: &Path) -> Result<Option<CertifiedHandover>, FileError> {
+    parse_file(path, |text| serde_json::from_str(text)).map(|mut it: Saved| it.handovers.pop())
+}
+
 /// Verifies and stores the handovers at `path` that the data folder lacks.
 pub(crate) fn store_trusted_handovers(
     path: &Path,
