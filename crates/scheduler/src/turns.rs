@@ -44,11 +44,22 @@ impl<Owner: Copy + Eq + Hash, Item> Turns<Owner, Item> {
 
     /// Takes the oldest item of the owner whose turn it is.
     pub fn pop(&mut self) -> Option<Item> {
+        self.pop_newest_if(|_, _| false)
+    }
+
+    /// The same, but its newest if `prefers_newest` holds for the owner and the length of its queue.
+    pub(crate) fn pop_newest_if(
+        &mut self,
+        prefers_newest: impl FnOnce(Owner, usize) -> bool,
+    ) -> Option<Item> {
         let owner = self.order.pop_front()?;
         let Entry::Occupied(mut queue) = self.queues.entry(owner) else {
             unreachable!("whoever has a turn has a queue");
         };
-        let item = queue.get_mut().pop_front();
+        let item = match prefers_newest(owner, queue.get().len()) {
+            true => queue.get_mut().pop_back(),
+            false => queue.get_mut().pop_front(),
+        };
         if queue.get().is_empty() {
             queue.remove();
         } else {

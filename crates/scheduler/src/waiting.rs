@@ -76,7 +76,9 @@ impl<Waiter> Waiting<Waiter> {
         }
         let party = self.next_party()?;
         let stages = self.stages.get_mut(&party).expect("whoever has a turn waits");
-        let waiter = stages.pop();
+        // The oldest of many calls is about to be refused, and has little time left for its read.
+        let waiter =
+            stages.pop_newest_if(|stage, count| stage == Stage::Call && count > SHORT_LINE);
         if stages.is_empty() {
             self.stages.remove(&party);
         } else {
@@ -124,6 +126,13 @@ mod tests {
         let begun = waiting.pop().unwrap();
         waiting.push(Party::Stranger(begun), Stage::FirstSteps, begun);
         assert_eq!(waiting.pop(), Some(begun));
+    }
+
+    #[test]
+    fn a_clients_newest_call_begins_first_only_in_a_long_line() {
+        let (mut waiting, bank) = (Waiting::new(Stage::Call), Party::Credential(1));
+        (0..=SHORT_LINE).for_each(|call| waiting.push(bank, Stage::Call, call));
+        assert_eq!([waiting.pop(), waiting.pop()], [Some(SHORT_LINE), Some(0)]);
     }
 
     #[test]
