@@ -16,6 +16,8 @@
 `a_flood_of_lookups_is_answered_or_refused_before_its_client_gives_up` tests them together, with a token and without.
 
 **The marked test was wrong.** Its client never saw the end of a refusal that comes in chunks, and counted each as a timeout. We had blamed the pauses for those. Its numbers and its limit are unchanged. So mended, it had 2,416 timeouts and 526 answers before the fixes, and none and about 600 after.
+With six copies on three crowded cores it still had up to 46 timeouts, and often failed. We wrongly blamed calls that begin together, and then stalls of the machine.
+They were the flood's last 64 calls, which made a short line and so waited on. A call that joins over 128 others is now refused after 1 s in any case.
 
 ## On real processes
 

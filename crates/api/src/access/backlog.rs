@@ -16,7 +16,11 @@ pub(super) struct Backlog {
 }
 
 /// One call that waits.
-pub(super) struct Wait(Arc<Line>);
+pub(super) struct Wait {
+    calls: Arc<Line>,
+    /// The last calls of a flood have sat out a pause, and have no time left for a short line either.
+    came_in_a_flood: bool,
+}
 
 impl Backlog {
     /// That of another client in the same line.
@@ -25,14 +29,19 @@ impl Backlog {
     }
 
     pub fn join(&self) -> Wait {
-        Wait(share(&self.calls, || share(&self.line, || ())))
+        let calls = share(&self.calls, || share(&self.line, || ()));
+        Wait { came_in_a_flood: length(&calls) > 2 * SHORT_LINE, calls }
     }
 }
 
 impl Wait {
     pub fn is_in_long_line(&self) -> bool {
-        Arc::strong_count(&self.0).max(Arc::strong_count(&*self.0)) > SHORT_LINE
+        self.came_in_a_flood || length(&self.calls) > SHORT_LINE
     }
+}
+
+fn length(calls: &Arc<Line>) -> usize {
+    Arc::strong_count(calls).max(Arc::strong_count(&**calls))
 }
 
 fn share<T>(holders: &Mutex<Weak<T>>, first: impl FnOnce() -> T) -> Arc<T> {
