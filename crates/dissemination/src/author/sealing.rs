@@ -101,8 +101,10 @@ impl Author {
 
     fn seal(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Option<Batch> {
         let limits = &step.limits;
-        // A batch that has had to wait may be larger, so scarce room makes fewer of them.
-        let waited = step.clocks.ledger.since(self.spaced_from()).min(limits.step());
+        // A batch that has had to wait may be larger, so scarce room makes fewer of them. A wait for
+        // the rate cap does not count: a larger batch would only make the next wait longer.
+        let free_from = self.spaced_from().max(self.rate.opens_at());
+        let waited = step.clocks.ledger.since(free_from).min(limits.step());
         let batch_bytes = limits.batch_bytes(waited.max(self.interval(limits)));
         let clients_bytes = self.clients_bytes();
         let mut taken = self.queue.take(batch_bytes.min(self.sealable_bytes(limits)), |_| true);

@@ -75,6 +75,18 @@ fn d2_batches_are_spaced_out_while_work_queues_and_no_longer() {
     assert!(batches_in_a_second(&mut cluster) > 40);
 }
 
+/// Or its queue would drain in a few large lumps, and nobody would find room between them.
+#[test]
+fn d3_an_author_at_its_rate_cap_seals_small_batches_often() {
+    let mut cluster = Cluster::with(4, |it| {
+        (it.author_rate_bytes_per_s, it.batch_interval_ms) = (100_000, 50);
+    });
+    offer(&mut cluster, &[0, 1, 2, 3], 50);
+    let sizes = Vec::from_iter(cluster.batches_by(0).iter().map(|it| it.header().size_bytes));
+    assert!(sizes.iter().sum::<u32>() > 450_000, "{sizes:?}");
+    assert!(sizes[3..].iter().all(|&bytes| bytes <= 11_000), "{sizes:?}");
+}
+
 /// Or the end of an overload, when all that waits is near its deadline, would bring no receipts.
 #[test]
 fn d1_an_author_expects_a_wait_only_while_it_has_transfers_under_way() {
