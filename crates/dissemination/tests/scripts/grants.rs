@@ -75,6 +75,27 @@ fn d2_batches_are_spaced_out_while_work_queues_and_no_longer() {
     assert!(batches_in_a_second(&mut cluster) > 40);
 }
 
+#[test]
+fn d2_the_pace_adds_to_a_long_interval_too_and_to_the_time_that_a_deadline_must_leave() {
+    let mut cluster = Cluster::with(4, |it| it.batch_interval_ms = 400);
+    let batches_and_horizon = |cluster: &mut Cluster| {
+        let before = cluster.batches_by(3).len();
+        for _ in 0..200 {
+            cluster.submit_one(3);
+            cluster.wait(ms(20));
+            cluster.commit();
+        }
+        cluster.submit_one(3);
+        let horizon = cluster.input(3, |machine, now, _| machine.room(now.uptime).horizon);
+        (cluster.batches_by(3).len() - before, horizon)
+    };
+    let calm = batches_and_horizon(&mut cluster);
+    cluster.set_disk(3, Disk::Stuck);
+    offer(&mut cluster, &[0], 50);
+    let paced = batches_and_horizon(&mut cluster);
+    assert!(calm.0 >= 9 && paced.0 <= 7 && paced.1 > calm.1 * 4 / 3, "{calm:?}, {paced:?}");
+}
+
 /// Or its queue would drain in a few large lumps, and nobody would find room between them.
 #[test]
 fn d3_an_author_at_its_rate_cap_seals_small_batches_often() {

@@ -81,6 +81,22 @@ fn l2_a_near_quorum_that_is_short_of_cpu_gets_fewer_blocks() {
 }
 
 #[test]
+fn l2_a_leaders_pace_adds_to_a_long_block_interval_and_does_not_cost_it_the_lead() {
+    let parameters = tidewater_protocol::Parameters::for_machines(16, 0.125);
+    let keys = tidewater_testkit::TestNetwork::with(16, 1, parameters);
+    let mut network = Network::unstarted(keys).started();
+    network.run(ms(6_000));
+    for index in network.everyone() {
+        network.node_mut(index).machine.as_mut().unwrap().set_pace(ms(300));
+    }
+    let (height, failed_rounds) = (network.log.len(), network.failed_rounds());
+    network.load(&network.everyone(), ms(10_000));
+    let blocks = network.log.len() - height;
+    assert!((20..30).contains(&blocks), "{blocks}");
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}
+
+#[test]
 fn l3_the_lead_goes_round_the_best_placed() {
     let mut network = Network::worldwide(16);
     network.run(ms(6_000));
