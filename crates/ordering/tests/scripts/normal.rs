@@ -83,7 +83,7 @@ fn l2_a_near_quorum_that_is_short_of_cpu_gets_fewer_blocks() {
 #[test]
 fn l2_a_leaders_pace_adds_to_a_long_block_interval_and_does_not_cost_it_the_lead() {
     let parameters = tidewater_protocol::Parameters::for_machines(16, 0.125);
-    let keys = tidewater_testkit::TestNetwork::with(16, 1, parameters);
+    let keys = TestNetwork::with(16, 1, parameters);
     let mut network = Network::unstarted(keys).started();
     network.run(ms(6_000));
     for index in network.everyone() {
