@@ -120,7 +120,7 @@ impl<W> Dispatcher<W> {
     }
 
     fn go_on_after(&mut self, refuser: Slot, id: TransferId, reason: Reason, now: Instant) {
-        let one_honest = self.one_honest();
+        let (one_honest, is_excess) = (self.one_honest(), self.is_excess(&id));
         let Some(flight) = self.flights.get_mut(&id) else { return };
         // The ledger's time can jump past a deadline (T3), and that transfer must not hold up others.
         if !reason.is_temporary() {
@@ -131,6 +131,9 @@ impl<W> Dispatcher<W> {
             self.fail(id, now);
         } else if flight.may_be_elsewhere() && flight.deadline <= now {
             self.parked.push(id);
+        } else if reason.is_temporary() && is_excess {
+            // The oldest leaves the backlog again at once, so a sweep may never find it there.
+            self.refuse(id, now);
         } else if reason.is_temporary() {
             self.backlog.hold(id, flight);
         } else {

@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use tidewater_protocol::TransferId;
 use tidewater_rpc::Refusal;
 
 use super::track::LONGEST_WAIT;
@@ -33,13 +34,18 @@ impl Service {
 
 impl<W> Dispatcher<W> {
     /// A backlog that has only just formed may be the work of a liar, which must not end a transfer.
-    pub(super) fn refuse_excess(&mut self, now: Instant) {
+    pub(super) fn is_excess(&self, id: &TransferId) -> bool {
         let limit = self.service.patience_ended_for().filter(|_| self.backlog.has_lasted());
-        let Some(limit) = limit else { return };
-        let excess = self.backlog.ids().filter(|id| self.flights[id].handed_in_at <= limit);
-        for id in Vec::from_iter(excess) {
-            self.flights.entry(id).and_modify(|it| it.refusal = Some(Refusal::busy(ROUND)));
-            self.fail(id, now);
-        }
+        limit.is_some_and(|limit| self.flights.get(id).is_some_and(|it| it.handed_in_at <= limit))
+    }
+
+    pub(super) fn refuse_excess(&mut self, now: Instant) {
+        let excess = Vec::from_iter(self.backlog.ids().filter(|id| self.is_excess(id)));
+        excess.into_iter().for_each(|id| self.refuse(id, now));
+    }
+
+    pub(super) fn refuse(&mut self, id: TransferId, now: Instant) {
+        self.flights.entry(id).and_modify(|it| it.refusal = Some(Refusal::busy(ROUND)));
+        self.fail(id, now);
     }
 }
