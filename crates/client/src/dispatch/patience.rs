@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use tidewater_protocol::TransferId;
 use tidewater_rpc::Refusal;
 
-use super::track::LONGEST_WAIT;
-use super::{Dispatcher, ROUND};
+use super::{Dispatcher, MARGIN, ROUND};
 
 /// How long a transfer may be passed over. The backlog of an outage is usually gone by then, and
 /// half of a default deadline is left for sending it again.
@@ -21,7 +20,7 @@ pub(super) struct Service(Option<(Instant, Instant)>);
 
 impl Service {
     pub fn receipt_came(&mut self, now: Instant) {
-        let unbroken = self.0.filter(|(_, latest)| now - *latest <= LONGEST_WAIT);
+        let unbroken = self.0.filter(|(_, latest)| now - *latest <= MARGIN);
         self.0 = Some((unbroken.map_or(now, |(since, _)| since), now));
     }
 

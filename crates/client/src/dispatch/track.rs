@@ -16,7 +16,7 @@ use tidewater_protocol::{Parameters, TransferId};
 /// intervals: slow endpoints must not be able to raise it to many seconds.
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A receipt is due within this time (P6).
-pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(10);
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// One sending of one transfer.
 #[derive(Clone, Copy, Debug)]

@@ -12,7 +12,7 @@ LONGEST_PAUSE_S = 5.0
 # The budget for calls after a group's first. A repeat that brings a receipt costs nothing.
 _MOST_REPEATS, _REPEATS_PER_S = 100, 20
 # A transfer may be passed over for this long (F16). Time in a stall does not count.
-_PATIENCE_S, _STALL_S = 15.0, 10.0
+_PATIENCE_S, _STALL_S = 15.0, 5.0
 
 
 class Pressure:

@@ -79,6 +79,16 @@ fn f16_the_time_of_a_stall_is_held_against_no_transfer() {
 }
 
 #[test]
+fn f16_nor_is_that_of_a_stall_which_ends_within_the_time_of_p6() {
+    let mut world = crowded(4, 0, 1000);
+    world.offer(2, 5000);
+    world.stalled_until_ms = 13_000;
+    world.pour(12, 1000);
+    world.drain();
+    assert!(world.latency_ms(1.0, 0) > 17_000);
+}
+
+#[test]
 fn a_backlog_moves_on_when_the_validator_that_was_taking_it_dies() {
     let mut world = crowded(4, 0, 800);
     world.offer(1, 10_000);

@@ -17,7 +17,7 @@ final class Pressure {
   /** A transfer may be passed over for this long (F16). Time in a stall does not count. */
   private static final long PATIENCE_MS = 15_000;
 
-  private static final long STALL_MS = 10_000;
+  private static final long STALL_MS = 5_000;
 
   private final Map<Connection, Long> busyUntilMs = new WeakHashMap<>();
   /** When all the repeats so far will have been earned. */
