@@ -17,6 +17,10 @@ const HORIZON_BEYOND_INTERVALS: Duration = Duration::from_millis(1_250);
 /// A step is at least one interval of each kind, so on small machines all grow in proportion.
 const STEPS: u32 = 4;
 
+/// The most that a deadline must leave beyond the horizon (D1). With very long intervals, more would
+/// refuse much that is in time.
+const LONGEST_MARGIN: Duration = Duration::from_secs(1);
+
 /// No batch is late sooner than this, so an author seals at most two bundles a second (D9).
 pub(crate) const LEAST_LATE_AFTER: Duration = Duration::from_millis(500);
 /// An author may need two such waits to replace its checkers (D8), and then two of the longest block
@@ -154,7 +158,7 @@ impl Limits {
     /// How long a transfer takes from its arrival to its execution while room is scarce (D1). Once
     /// work has queued for a while, it waits for its check and for a batch, and then for a horizon.
     pub fn way_through(&self) -> Duration {
-        self.horizon + 3 * self.pace
+        self.horizon + (3 * self.pace).min(LONGEST_MARGIN)
     }
 
     /// A client comes back before what is queued has run out.
