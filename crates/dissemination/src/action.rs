@@ -68,11 +68,6 @@ pub struct Room {
 }
 
 impl Room {
-    /// What the author can seal in one step. The reserve is two.
-    pub fn step_bytes(&self) -> i64 {
-        self.reserve_bytes as i64 / 2
-    }
-
     /// At least what a transfer counts as, found without decoding it.
     pub fn bytes_for(transfer: &Transfer) -> usize {
         transfer.bytes().len().max(transfer.weight_bound() * Transfer::MIN_BYTES)

@@ -132,13 +132,10 @@ impl Author {
             (own_bytes + self.hand_off.helped_bytes()).min(limits.config.queue_bytes)
         };
         let taken_bytes = self.clients_bytes() + self.hand_off.unseen_bytes();
-        let step_bytes = standing_bytes.min(limits.soon_bytes());
         Room {
             free_bytes: most_bytes as i64 - taken_bytes as i64,
             // The busiest client may have gone a transfer beyond its room.
-            reserve_bytes: (2 * step_bytes)
-                .min(limits.config.queue_bytes)
-                .max(2 * CAP_BYTES_PER_TRANSFER),
+            reserve_bytes: standing_bytes.min(limits.soon_bytes()).max(2 * CAP_BYTES_PER_TRANSFER),
             retry_after: limits.retry_after(),
             horizon: limits.way_through() * u32::from(!self.in_flight.is_empty()),
         }

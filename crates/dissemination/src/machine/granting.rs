@@ -35,7 +35,7 @@ impl Dissemination {
     pub fn room(&self, now: Uptime) -> Room {
         let room = self.author.room(now, &self.limits);
         let is_late = now < self.waits.admission_late_until;
-        let most_bytes = if is_late { room.step_bytes() } else { i64::MAX };
+        let most_bytes = if is_late { room.reserve_bytes as i64 } else { i64::MAX };
         Room { free_bytes: room.free_bytes.min(most_bytes), ..room }
     }
 

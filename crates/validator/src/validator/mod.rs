@@ -278,7 +278,7 @@ impl Validator {
         let (mut room, refusal) = (self.dissemination.room(now), self.refusal(now));
         if refusal.is_some() {
             // Only repeats can be served, and they take nothing of the queue.
-            room.free_bytes = room.step_bytes();
+            room.free_bytes = room.reserve_bytes as i64;
         }
         if self.reported_room.replace((room, refusal)) != Some((room, refusal)) {
             actions.push(Action::Report(Event::Room(room, refusal)));
