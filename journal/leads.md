@@ -2,6 +2,12 @@
 
 Tests from outside, and the authors of the fixes, left these. Each was seen once, or comes from reading. None has a script that repeats it.
 
+## Recovering and upgrading
+
+- Before version 6, a damaged `accepted-loss` in the archive passes the audit. A rebuild from it in that epoch is then refused as a backup.
+- Step 4 of the upgrade makes a second folder `signer`, without a warning, if the first signer is away.
+- A loaded validator's folder once audited as incomplete after a power cut, since a batch was missing.
+
 ## Not tried since the fixes
 
 A liar that signs, or validators with wrong clocks, against the new outboxes. A real S3 service.

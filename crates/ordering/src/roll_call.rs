@@ -20,8 +20,12 @@ pub(crate) struct RollCall {
 }
 
 impl RollCall {
-    pub fn new(called: &SignerSet) -> Self {
-        Self { claims: called.iter().map(|peer| (peer, None)).collect(), held: Height(0) }
+    /// It calls itself too, for the final block of its start. Until that is all here, S12 needs its vote.
+    pub fn new(called: &SignerSet, view: &View) -> Self {
+        let own = (view.me, Some((Reach::default(), view.sync_info().committed_rank())));
+        let claims =
+            called.iter().map(|peer| (peer, None)).chain((!called.is_empty()).then_some(own));
+        Self { claims: claims.collect(), held: Height(0) }
     }
 
     pub fn calls_anybody(&self) -> bool {

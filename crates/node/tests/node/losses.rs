@@ -663,7 +663,11 @@ fn s11_the_members_can_give_up_blocks_whose_batches_nobody_has() {
 }
 
 /// Member 0 gets one payment's batch at once, and its block later, under one proof with the next's.
-fn keep_the_start_of_an_incomplete_commit(mut testnet: Testnet, earlier_payments: usize) {
+fn keep_the_start_of_an_incomplete_commit(
+    mut testnet: Testnet,
+    earlier_payments: usize,
+    remaining: usize,
+) {
     testnet.start_the_rest();
     testnet.stop(0);
     let is_batch: fn(&Message) -> bool = |it| matches!(it, Message::Dissemination(_));
@@ -684,27 +688,33 @@ fn keep_the_start_of_an_incomplete_commit(mut testnet: Testnet, earlier_payments
     });
     let block = testnet.pay(1, &held).unwrap().results.statement.results.block;
     lose_the_others_during_catch_up(&mut testnet, |it| !matches!(it, Message::Dissemination(_)));
+    let absent = Vec::from_iter((remaining..4).map(|it| format!("validator-{it}")));
     let drop_all = |testnet: &Testnet| {
-        let drop = |it| accept_loss_and_drop_incomplete(it, testnet.genesis.hash(), &[], false);
-        Vec::from_iter(testnet.configs.iter().filter_map(|it| drop(it).err()))
+        let drop = |it| accept_loss_and_drop_incomplete(it, testnet.genesis.hash(), &absent, false);
+        Vec::from_iter(testnet.configs[..remaining].iter().filter_map(|it| drop(it).err()))
     };
     let mut refusals = drop_all(&testnet);
     // They were stopped at once, so they have seldom had the second that the proof takes.
     if matches!(refusals[..], [NodeError::WouldUndoHeld(..)]) {
-        (0..4).for_each(|index| testnet.start(index, Hooks::default()));
-        wait_until("all have it", || (0..4).all(|index| has_receipt(&testnet, index, &held)));
+        (0..remaining).for_each(|index| testnet.start(index, Hooks::default()));
+        wait_until("all have it", || {
+            (0..remaining).all(|index| has_receipt(&testnet, index, &held))
+        });
         std::thread::sleep(Duration::from_secs(5));
-        (0..4).for_each(|index| testnet.stop(index));
+        (0..remaining).for_each(|index| testnet.stop(index));
         refusals = drop_all(&testnet);
     }
     assert!(refusals.is_empty(), "{refusals:?}");
     for is_rebuilt in [false, true] {
-        if is_rebuilt {
+        if is_rebuilt && remaining < 4 {
+            return;
+        } else if is_rebuilt {
             crate::rebuilding::stop_and_wipe_all(&mut testnet);
         }
-        testnet.start_the_rest();
+        (0..remaining).for_each(|index| testnet.start(index, Hooks::default()));
+        (0..remaining).for_each(|index| testnet.wait_for_readiness(index, "ready"));
         pay(&testnet, 0);
-        for index in 0..4 {
+        for index in 0..remaining {
             wait_until("it has a receipt", || {
                 let found = testnet.ask(index, async |it| it.transfer(held.id()).await);
                 let Ok(Lookup::Settled(_, receipt)) = found else { return false };
@@ -718,7 +728,13 @@ fn keep_the_start_of_an_incomplete_commit(mut testnet: Testnet, earlier_payments
 
 #[test]
 fn s12_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit() {
-    keep_the_start_of_an_incomplete_commit(Testnet::write(4), 0);
+    keep_the_start_of_an_incomplete_commit(Testnet::write(4), 0, 4);
+}
+
+/// The proof then needs the vote of the member that holds the blocks.
+#[test]
+fn s12_nor_if_another_member_is_left_out() {
+    keep_the_start_of_an_incomplete_commit(Testnet::write(4), 0, 3);
 }
 
 /// In version 5 the epoch goes on, so a checkpoint must not bring the dropped blocks back.
@@ -726,7 +742,7 @@ fn s12_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit() {
 fn s12_nor_if_it_has_made_and_archived_a_checkpoint_inside_that_commit() {
     let mut testnet = in_version_5(Testnet::write_with_small_cuts(4));
     testnet.configs[0].archive.history_per_checkpoint = std::num::NonZeroU64::MIN;
-    keep_the_start_of_an_incomplete_commit(testnet, 3);
+    keep_the_start_of_an_incomplete_commit(testnet, 3, 4);
 }
 
 /// A stopped member that has dropped blocks, and what restores its data folder from before that.

@@ -98,7 +98,7 @@ impl Ordering {
         Self {
             out: Outbox::new(now),
             handshake: Some(Handshake::default()),
-            roll_call: RollCall::new(&restored.roll_call),
+            roll_call: RollCall::new(&restored.roll_call, &view),
             blocks: BlockStore::new(&restored, &view),
             pool: Pool::new(link_key),
             proposals: ProposalInbox::default(),

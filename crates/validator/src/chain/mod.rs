@@ -230,7 +230,8 @@ impl Chain {
         let ends = self.unwritten.iter().map(|it| it.height).take_while(|&it| it <= complete);
         let last = ends.last().unwrap_or(self.synced);
         self.held_after = Some(last);
-        last
+        // What was stored before the loss may be incomplete too.
+        last.min(complete)
     }
 
     /// The block before the first that has not been seen with all its batches, if there is one.
