@@ -57,3 +57,4 @@ Copying a piece from its former holder would take a twentieth of the bytes, but 
 
 [The run with 16 validators](../results/coded-history.md) is the end-to-end check. Its small form once failed in an audit, and the message was not kept. Reading the code gave two causes, both mended:
 pieces that came late were reported as a failed disk, which an auditor does not wait for, and an audit of archives ignored the full copies of members that had yet to code.
+Five later runs of the small form on overloaded cores all passed. That confirms neither cause.

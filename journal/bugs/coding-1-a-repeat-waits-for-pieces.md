@@ -7,7 +7,7 @@ Its age was 1 ms. After power losses, the last clients repeated transfers that h
 so each try gets one round trip further and answers "behind". A real validator waits for the pages.
 
 **Fix.** A validator keeps its copy of a coded chunk until the chunk is `max_deadline_ahead_ms` old (X4). Coding itself is not put off, so members need agree on nothing new.
-The simulator's small stores still drop copies at once, for the reason below. So its seeds keep their course, and are harsher than the product.
+**The simulator runs without this fix.** Its small stores still drop copies at once, for the reason below. So its seeds keep their course, and are harsher than the product.
 
 **Cost.** With an age of under ten minutes, copies stay up to that long. The tests of coded history on real processes wait up to 50 s longer.
 
