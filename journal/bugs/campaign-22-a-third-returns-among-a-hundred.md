@@ -31,7 +31,11 @@ Not measured: to let a peer pass when that batch is certified, or to take out on
 
 `hosts-third-returns`, whose hosts have cores, missed its like target with 2.08 s in seed 0. Older code gave 1.96 and 2.14 s.
 
-**These figures are old.** [The hand-off to returners](../review-of-the-tails.md#a-third-that-returns) has been rebuilt since, and measured only among 31.
+**These figures are old.** [The hand-off to returners](../review-of-the-tails.md#a-third-that-returns) has been rebuilt since.
+**It is now worse than its mark:** at 7c47763a, seed 22000000 gave 3.48 s, and all were ready after 26 s. Five seeds among 31 held. We left the mark as it is, so that part fails.
+
+**A third attempt has no result.** By reading, a trial is still sent only once the uplink is full, and a parcel that waits in that uplink counts as the returner's loss, which ends the hand-off for eight minutes.
+We built three variants: send trials as soon as a returner is seen; also allow for that wait; and also hand off before any batch is late. None ended within the 25 minutes that it had, so we kept none.
 
 **Run.** `third-returns-100` in `scripts/simulator-campaign run FOLDER --long` is expected to fail. A seed takes 6 GB and over eight minutes. We know no smaller case.
 
