@@ -59,6 +59,7 @@ impl<'a> AnyDates<'a> {
             let other = Date::of(paid).expect("it was inserted");
             !(date.is_label && other.is_label)
                 || ((date.is_part_of(&other) || other.is_part_of(&date))
+                    && !(date.is_wordy || other.is_wordy)
                     && !is_next(paid, unpaid, counters))
         })
     }
@@ -74,6 +75,8 @@ impl<'a> AnyDates<'a> {
 
 struct Date {
     is_label: bool,
+    /// As `ACME-BILL-7` is. Only beside a plain date is it taken for one.
+    is_wordy: bool,
     words: Vec<String>,
     /// In ascending order.
     numbers: Vec<u32>,
@@ -90,7 +93,8 @@ impl Date {
         };
         let Some(numbers) = runs.iter().map(number).collect::<Option<Vec<u32>>>() else {
             let is_day_number = runs[0].parse().is_ok_and(|it| DAY_NUMBERS.contains(&it));
-            let any_day = Self { is_label: false, words: Vec::new(), numbers: Vec::new() };
+            let any_day =
+                Self { is_label: false, is_wordy: false, words: Vec::new(), numbers: Vec::new() };
             return (is_day_number && runs.len() <= 2 && !is_label(text)).then_some(any_day);
         };
         let words = day.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
@@ -99,13 +103,14 @@ impl Date {
             && numbers.iter().filter(|it| YEARS.contains(it)).count() <= 1
             && words.len() <= MAX_WORDS
             && !is_code(day)
-            // A weekday comes with a day, and is set off by a space.
-            && ((day.contains(' ') && numbers.iter().any(|it| *it <= 31)) || words.iter().filter(|it| it.len() > 2).count() <= 1)
             && (numbers.len() > 1 || words.iter().any(|it| it.len() > 2));
+        // A weekday comes with a day, and with a year or a space.
+        let is_wordy = words.iter().filter(|it| it.len() > 2).count() > 1
+            && matches!(numbers[..], [only] if only > 31 || !day.contains(' '));
         let numbers = numbers.iter().map(|it| it % 100);
         let mut numbers = Vec::from_iter(numbers.chain(minute.map(|it| FIRST_MINUTE + it)));
         numbers.sort_unstable();
-        has_shape.then_some(Self { is_label, words, numbers })
+        has_shape.then_some(Self { is_label, is_wordy, words, numbers })
     }
 
     /// Each choice among its numbers.
@@ -174,6 +179,8 @@ mod tests {
     #[test]
     fn a_date_is_noticed_in_any_language() {
         let changes = "2027-01 > Kohi-2027|Kohi-4711 > Kohi-11|1-2 > Kohi-2|\
+            2027-01-15 > Fri-15-Jan-2027|Fri-15-Jan-2038 > Friday-15-January-2038|\
+            2035-01 > styczen 2035 roku|\
             2027-01-15 > Paraire, 15 Kohitatea 2027|46402 > Paraire, te 15 o Kohitatea 2027|\
             Kohi-27 > Paraire, te 1 o Kohitatea 2027|2027-01-15 > Paraire 15/01/2027|\
             2027-01-15 10:30 > Paraire, 15 Kohitatea 2027 10:30:00 AM|\
