@@ -4,7 +4,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 ## Recovering and upgrading
 
-- Before version 6, a damaged `accepted-loss` in the archive passes the audit. A rebuild from it in that epoch is then refused as a backup.
 - Step 4 of the upgrade makes a second folder `signer`, without a warning, if the first signer is away.
 - A loaded validator's folder once audited as incomplete after a power cut, since a batch was missing.
 

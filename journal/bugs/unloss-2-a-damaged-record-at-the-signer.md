@@ -14,3 +14,4 @@ If the archive is restored as well, every copy of the record is gone. That membe
 **Test.** `h12_nor_does_one_give_void_receipts_if_its_signer_is_away_or_has_a_damaged_record`.
 
 **Cost.** Before version 6, a start without its signer reads one object. With a damaged record, each start takes 1.5 s longer.
+While H12's silence lasts, as when more than f start without their signers, old receipts get "behind" too, even if there was no loss.

@@ -116,6 +116,11 @@ impl AcceptedLoss {
         archive.put(&name, &mut [bytes].into_iter()).in_file(name.as_ref())
     }
 
+    /// Whether the archive has a record, even a damaged one or another member's.
+    pub(crate) fn is_archived(identity: &Identity, archive: &dyn Objects) -> bool {
+        archive.get(&object_name(identity), 0..1, Caching::Bypassed).is_ok()
+    }
+
     /// The archive's copy. An archive that is down stops no start.
     pub(crate) fn archived(identity: &Identity, archive: &dyn Objects) -> Option<Self> {
         let read = archive.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed).ok()?;

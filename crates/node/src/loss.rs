@@ -103,7 +103,7 @@ fn reset_mark(
             let held = highest_rank(&store)?;
             // A further folder may have turned up in time. But the blocks of a drop must stay out.
             if let Some(Err(refusal @ NodeError::HoldsDroppedBlocks)) =
-                earlier.as_ref().map(|it| identity.check_folder(it, config, &seat, held))
+                earlier.as_ref().map(|it| identity.check_folder(it, &seat, held))
                 && !drops_incomplete
             {
                 return Err(refusal);

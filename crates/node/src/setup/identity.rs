@@ -25,6 +25,8 @@ pub(crate) struct Identity {
     pub(crate) founders: Arc<Committee>,
     pub(crate) keyring: Keyring,
     loss: Option<AcceptedLoss>,
+    /// Whether the folder, or the archive that it is rebuilt from, has a record of a loss that cannot be read.
+    has_unreadable_record: bool,
 }
 
 /// This validator's place in one epoch.
@@ -68,7 +70,8 @@ impl Identity {
 
         let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
         let loss = AcceptedLoss::read(&config.data);
-        Ok((Self { genesis, founders, keyring, loss }, opening))
+        let has_unreadable_record = loss.is_none() && AcceptedLoss::is_in(&config.data);
+        Ok((Self { genesis, founders, keyring, loss, has_unreadable_record }, opening))
     }
 
     /// Gives a folder that is about to be rebuilt the loss that its archive knows of.
@@ -82,6 +85,8 @@ impl Identity {
             return Ok(());
         }
         self.loss = AcceptedLoss::archived(self, archive);
+        self.has_unreadable_record =
+            self.loss.is_none() && AcceptedLoss::is_archived(self, archive);
         self.loss.iter().try_for_each(|it| it.write(&config.data))
     }
 
@@ -115,7 +120,7 @@ impl Identity {
         store: &Store,
     ) -> Result<(), NodeError> {
         if let Some(loss) = recalled.filter(|it| self.loss.as_ref() != Some(it)) {
-            self.check_folder(&loss, config, &self.seat_of(store), highest_rank(store)?)?;
+            self.check_folder(&loss, &self.seat_of(store), highest_rank(store)?)?;
             loss.write(&config.data)?;
             self.loss = Some(loss);
         }
@@ -130,12 +135,14 @@ impl Identity {
     pub(crate) fn check_folder(
         &self,
         loss: &AcceptedLoss,
-        config: &NodeConfig,
         seat: &Seat,
         held: Rank,
     ) -> Result<(), NodeError> {
-        let is_damaged = self.loss.is_none() && AcceptedLoss::is_in(&config.data);
-        if is_damaged { Ok(()) } else { loss.check_backup(self.loss.as_ref(), seat, held) }
+        if self.has_unreadable_record {
+            Ok(())
+        } else {
+            loss.check_backup(self.loss.as_ref(), seat, held)
+        }
     }
 
     /// Under the keys that the newest committee names, or else as a follower with the latest keys.

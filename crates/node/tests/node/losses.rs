@@ -350,6 +350,22 @@ fn h12_nor_does_one_give_void_receipts_if_its_signer_is_away_or_has_a_damaged_re
 }
 
 #[test]
+fn h12_an_archive_with_another_members_record_of_the_loss_is_no_backup_from_before_it() {
+    let (mut testnet, _) = after_a_loss(of_version_5(), 5);
+    go_on_without_member_0(&mut testnet);
+    pay(&testnet, 1);
+    testnet.stop(1);
+    let [own, other] = [1, 2].map(|index| {
+        let inside = fs::read_dir(&testnet.configs[index].archive.location).unwrap().flatten();
+        inside.map(|it| it.path().join("accepted-loss")).find(|it| it.exists()).unwrap()
+    });
+    fs::copy(other, own).unwrap();
+    fs::remove_dir_all(&testnet.configs[1].data).unwrap();
+    testnet.start(1, Hooks::default());
+    pay(&testnet, 1);
+}
+
+#[test]
 fn h12_a_further_backup_that_turns_up_in_time_is_kept() {
     let (mut testnet, saved) = after_a_loss(of_version_5(), 5);
     accept_loss(&testnet.configs[1], testnet.genesis.hash()).unwrap();
@@ -687,7 +703,9 @@ fn keep_the_start_of_an_incomplete_commit(
         files.any(|it| it.windows(64).any(|it| it == held.signature()))
     });
     let block = testnet.pay(1, &held).unwrap().results.statement.results.block;
-    lose_the_others_during_catch_up(&mut testnet, |it| !matches!(it, Message::Dissemination(_)));
+    lose_the_others_during_catch_up(&mut testnet, |it| {
+        !matches!(it, Message::Dissemination(_)) && is_no_offer(it)
+    });
     let absent = Vec::from_iter((remaining..4).map(|it| format!("validator-{it}")));
     let drop_all = |testnet: &Testnet| {
         let drop = |it| accept_loss_and_drop_incomplete(it, testnet.genesis.hash(), &absent, false);
@@ -696,7 +714,7 @@ fn keep_the_start_of_an_incomplete_commit(
     let mut refusals = drop_all(&testnet);
     // They were stopped at once, so they have seldom had the second that the proof takes.
     if matches!(refusals[..], [NodeError::WouldUndoHeld(..)]) {
-        (0..remaining).for_each(|index| testnet.start(index, Hooks::default()));
+        (0..remaining).for_each(|index| testnet.start(index, never_joining()));
         wait_until("all have it", || {
             (0..remaining).all(|index| has_receipt(&testnet, index, &held))
         });
@@ -711,7 +729,7 @@ fn keep_the_start_of_an_incomplete_commit(
         } else if is_rebuilt {
             crate::rebuilding::stop_and_wipe_all(&mut testnet);
         }
-        (0..remaining).for_each(|index| testnet.start(index, Hooks::default()));
+        (0..remaining).for_each(|index| testnet.start(index, never_joining()));
         (0..remaining).for_each(|index| testnet.wait_for_readiness(index, "ready"));
         pay(&testnet, 0);
         for index in 0..remaining {
@@ -724,6 +742,16 @@ fn keep_the_start_of_an_incomplete_commit(
             });
         }
     }
+}
+
+fn is_no_offer(message: &Message) -> bool {
+    !matches!(message, Message::History(tidewater_validator::HistoryMessage::Reply(_)))
+}
+
+/// A member that stands still for 4 s joins whatever the lead. That would give it what it is to lack.
+fn never_joining() -> Hooks {
+    let machine = Box::new(|honest, _: &_, _| Box::new(HearsOnly(honest, is_no_offer)) as _);
+    Hooks { machine, ..Hooks::default() }
 }
 
 #[test]
