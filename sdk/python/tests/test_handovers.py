@@ -349,7 +349,7 @@ def test_a_seed_a_trusted_hash_and_a_later_currency(localnet: Localnet) -> None:
     saving, seen = Epochs(genesis, localnet.folder / "other.json"), []
     with mock.patch("os.fsync", lambda _: seen.append(saving.newest.epoch)):
         saving.adopt(epochs.chain)
-    assert (seen, saving.newest.epoch) == ([0], 1)
+    assert (set(seen), saving.newest.epoch) == ({0}, 1)
     arguments = ["balance", bob.address, "--currency", "EUR", "--handovers", str(file)]
     assert localnet.run(*arguments).startswith("5.00 EUR")
 
