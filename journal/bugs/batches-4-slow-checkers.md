@@ -1,6 +1,26 @@
 # batches-4: slow checkers were taken for dead ones
 
-**Open.** One case, [a storm of refusals](../goodput.md), is mended. The marks of the others came off when the check began to count a wait in the SDK as "busy" (known-43), although those transfers wait as long as before.
+**Open, and narrowed.** One case, [a storm of refusals](../goodput.md), was mended earlier.
+
+**Cause.** No SDK ever passed "busy" on before the deadline.
+
+**Fix.** F16, in all three SDKs. A transfer that still has no room when others have had receipts for 15 s ends as `Refused` with the reason `busy`, and may be sent again.
+We rejected a mere notice to the caller: existing programs would hear nothing, and their transfers would wait as before.
+
+**Tests.** `f16_in_a_lasting_overload…` in Rust, and the tests of a transfer "that is passed over" in Python and Java. We did not run them without the rule.
+The simulator's burst, slow disks, long interval and small quota pass [the restored check](known-43-a-wait-counted-as-busy.md).
+`a_lasting_overload_fills_the_capacity…` keeps its limits, but its caller now sends again, as an outbox does.
+
+**Cost.** A caller that does not send again loses payments that would have been made late: 31,579 in that test, where it asks for 33,000.
+
+**What is left.**
+
+- An outbox sends until the deadline and says nothing before, since it may not say "not paid" of an order that can take effect. No test marks that part.
+- A pause in receipts starts the 15 s again. At first only one of 10 s did. But then `handovers-crashes` with 100 processes had 2,588 transfers refused just before their turn, where all had been acked.
+  With 5 s, the marked seed below has a transfer wait 33 s untold. A count that stops in a pause and goes on after it might serve both. We have not tried it.
+- A refusal carries nothing. When that seed passed, with the pause of 10 s, 38% of its transfers were acked, at a median of 22 s.
+
+A second reader found the marked test sound: four fixed courses, no other finding allowed, and a cap of 35 s. It stops at the first course that fails.
 
 **Wide seed 22001171,** among seven, fails even that check. Every transfer names validator 0, and liars win elections after each of three handovers, so a backlog stays. Credit holds the transfers back, so nobody refuses them:
 in the last 35 s the trace of ten validators has one "busy". The transfer that waited 29 s is in none of their traces.

@@ -1,10 +1,31 @@
 # known-33: overload among 16 can halve the goodput
 
-**Still open.** No fix was tried. [The fault campaign](../../results/faults/16-validators-52f5ae93.md) found it, on 8 shared vCPUs.
+**Still open, and mended in part.** [The fault campaign](../../results/faults/16-validators-52f5ae93.md) found it, on 8 shared vCPUs.
 
 **How it showed.** Goodput was 54% of the capacity, where the limit is 90%. 6,272 of 437,797 transfers got no answer, and waits were normal only after 16 s.
 
-**Cause.** Not traced. We suspect that a validator overrates its capacity where CPU is short, as in [campaign-4](campaign-4-older-failures.md).
+**Cause.** The validators have two of the eight vCPUs, and the easy load nearly fills those.
+
+- *The CPU goes to blocks, and not to transfers.* In a profile under overload, BLS took about a quarter, the kernel 28%, and clients' signatures about 4%. The pace (D2) should cut those fixed costs.
+  But it only replaced a shorter interval, and was at most 306 ms for batches and 187 ms for blocks. Here the intervals are about 400 and 200 ms, so it did nothing.
+- *Unanswered transfers seem to expire after they were accepted.* A validator took any with a horizon of 2.45 s left. But a batch alone took up to 3 s, after about 0.8 s for the check and the queue.
+
+We had guessed that the floor under the capacity kept windows too wide. A trace showed windows near the true capacity.
+
+**Fix.** The pace adds to both intervals. While room is scarce, a deadline must leave three times the pace beyond the horizon, up to 1 s.
+
+One run each of `--rate 5000 --burst 8:10:5.5 --deadline-s 8`, on a machine with a load average of 200. The two unchanged runs show how much is noise.
+
+| | goodput a second | no answer | normal waits after, s |
+|---|--:|--:|--:|
+| unchanged | 5,293; 8,859 | 1.75%; 0.05% | 16; 13 |
+| the pace adds to both intervals | 7,966 | 0.25% | 10 |
+| it adds to blocks, and deadlines must leave 1.4 horizons | 6,141 | 0.00% | 4 |
+
+**Tests.** `d2_the_pace_adds_to_a_long_interval_too…` and `l2_a_leaders_pace_adds…` fail without the fix.
+
+**Cost.** Under overload, waits grow by the pace, and short deadlines are refused sooner. Two runs got worse with the first version, whose margin had no cap, among other changes. We traced neither.
+`replay` with 100 processes left 3,547 without a receipt in place of 115. In seed 22000000 of `starved-liars-100`, 24% expired in place of 13%.
 
 **Mark.** `overload` with 16 in `scripts/fault-campaign`, for that verdict and about those figures. It does not apply on 2.1 cores or fewer, where campaign-4's mark stands as it was.
-It comes from the recorded verdict: the run was not repeated, and there is no smaller test.
+It stays until the run has held several times on an idle machine.

@@ -12,6 +12,8 @@
 **Fix.** Both are gone. Behind the SDK, only its own `Failure::Refused` with the reason `Busy` counts. For every client, the wait is now measured up to the first "busy", so a refusal at the deadline excuses nothing.
 A simulated caller that hears "busy" in time sends the transfer again at once. So the SDK's new refusals make no load lighter, and every transfer is still followed to its receipt or expiry.
 
-**What failed then.** The tests of [batches-4](batches-4-slow-checkers.md), which has the figures.
+**What fails it.** One test of [batches-4](batches-4-slow-checkers.md), and the small case of limits-21, which has its mark again.
+
+**Review.** A second reader found it stricter than before 3c589697. One gap stays: the SDK's own "busy" (F16) needs no validator's refusal, and the wait after it is not timed.
 
 **A wrong turn.** At first a refused caller only waited for the deadline. The checker counted that as 42 s without a receipt.

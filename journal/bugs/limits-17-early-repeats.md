@@ -55,3 +55,8 @@ We found no way to make it lose a transfer or give a wrong answer: only a commit
 
 `glut-100` in the simulator's campaign is marked as expected to fail too. At c98d9fb we ran only 60 s of its ten minutes, and 0.83 of the caps went to distinct transfers.
 A review found that this mark hides nothing: the figure is the last to be judged, and under 0.8 it is not excused.
+
+## Shorter waits at the rate cap
+
+We hoped that the small batches of [known-32](known-32-light-clients-in-a-crowd.md) would bring most receipts within the clients' 1.5 s. The test's eight seeds give 0.84 to 0.89 with them.
+With large batches and a reserve of two steps they gave 0.86 to 0.90. So that is no fix.
