@@ -22,6 +22,9 @@ One run each of `--rate 5000 --burst 8:10:5.5 --deadline-s 8`, on a machine with
 | the pace adds to both intervals | 7,966 | 0.25% | 10 |
 | it adds to blocks, and deadlines must leave 1.4 horizons | 6,141 | 0.00% | 4 |
 
+The campaign's own run, once on that crowded machine, then held its goodput and had normal waits after 9 s. 2,200 of 307,789 got no answer.
+It missed only "a true capacity": its goodput was 126% of what it had measured. Before the fix, one run missed that too, and had normal waits after 12 s.
+
 **Tests.** `d2_the_pace_adds_to_a_long_interval_too…` and `l2_a_leaders_pace_adds…` fail without the fix.
 
 **Cost.** Under overload, waits grow by the pace, and short deadlines are refused sooner. Two runs got worse with the first version, whose margin had no cap, among other changes. We traced neither.
