@@ -10,8 +10,12 @@ import sys
 import tempfile
 from pathlib import Path
 
+import firm_checks
+import firm_tamper
 import formats
+import tamper
 from clients import Clients
+from coding import code_and_read_back
 from faults import Faults
 from impostor import LIES
 from judge import CHECKS, Judge
@@ -19,7 +23,8 @@ from network import Network
 from orders import Orders
 from record import Recorder, read_record
 from sdks import COMMANDS
-from tamper import TAMPERINGS
+
+TAMPERINGS = tamper.TAMPERINGS + firm_tamper.TAMPERINGS
 
 # A run that never met one of these has not tested what it claims to.
 MUST_BE_SEEN = [
@@ -36,6 +41,9 @@ MUST_BE_SEEN = [
     "applied changes of a wallet's key",
     "applied freezes",
     *(f"rejected: {it}" for it in formats.REJECTIONS[:7]),
+    *(f"applied {it}" for it in ["holds", "settlements", "releases", "changes of a policy"]),
+    "holds said to be open",
+    "kept rejections",
     "old balances signed",
     "proofs from ended epochs",
     "statements proved by the SDK",
@@ -68,7 +76,11 @@ async def run(network, options):
         orders.write_key(network.folder / "treasury.key", orders.treasury)
         opening = [(formats.address(wallet), *rest) for wallet, *rest in orders.opening]
         network.record("genesis", genesis=genesis, opening=opening)
-        await Faults(network, clients).run()
+        faults = Faults(network, clients)
+        length = await faults.run()
+        if options.coded:
+            print(f"{'':9}code the history, and read it back", flush=True)
+            await code_and_read_back(faults, length)
     finally:
         await clients.abandon()
         await network.close()
@@ -86,7 +98,7 @@ def judge(folder):
     global JUDGE, FINDINGS
     gc.disable()
     JUDGE = Judge(read_record(folder / "record.jsonl"))
-    FINDINGS = {check: dict.fromkeys(check(JUDGE)) for check in CHECKS}
+    FINDINGS = {check: dict.fromkeys(check(JUDGE)) for check in CHECKS + firm_checks.CHECKS}
     seen = JUDGE.seen
     seen.update({"transfers signed": len(JUDGE.events["signed"]), "log entries": len(JUDGE.log)})
     for event in JUDGE.events["effects"]:
@@ -113,6 +125,9 @@ def main():
     parser.add_argument("--validators", type=int, default=7, help="7 or more")
     parser.add_argument("--rate", type=int, default=500, help="new transfers a second")
     parser.add_argument("--seed", type=int, default=1, help="of the wallets and the orders")
+    # Off because the product fails it: see journal/bugs/known-46-the-second-checker.md.
+    # Turn it on after any change to coded reads.
+    parser.add_argument("--coded", action="store_true", help="also read the log back from pieces")
     parser.add_argument("--keep", action="store_true", help="keep the folder of a run that passes")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge a kept run again")
     options = parser.parse_args()

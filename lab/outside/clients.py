@@ -39,7 +39,8 @@ class Clients:
             await asyncio.sleep(turn * interval_s - (now() - began) / 1e6)
 
     def begin(self):
-        self.spawn(self.every(1 / REQUESTS_PER_S, self.submit))
+        count = self.rate / REQUESTS_PER_S
+        self.spawn(self.every(1 / REQUESTS_PER_S, lambda: self.submit(self.orders, count)))
         self.spawn(self.every(0.1, self.read_balance))
         self.spawn(self.every(0.04, self.read_settings))
         self.spawn(self.every(0.2, self.look_up_old))
@@ -107,10 +108,10 @@ class Clients:
         event = await self.network.call(self.anyone(), "/v1/transfers", body, timeout_s=0.5)
         self.record("copy", **event, id=self.sent[number]["id"])
 
-    async def submit(self):
+    async def submit(self, mix, count):
         numbers = []
-        while len(numbers) < self.rate / REQUESTS_PER_S:
-            for data, is_valid in self.orders.draw():
+        while len(numbers) < count:
+            for data, is_valid in mix.draw():
                 transfer = formats.parse(data)
                 numbers.append(len(self.sent))
                 fields = {"id": transfer.id, "deadline": transfer.deadline, "signed": now()}

@@ -1,14 +1,14 @@
 """What happens to the validators while the clients work, and the reading back at the end."""
 
 import asyncio
-import hashlib
 import json
 import shutil
 import signal
 
+from firm_clients import FirmClients
 from formats import address
 from impostor import LIES, Impostor
-from judge import compact
+from judge import compact, digest_of
 from network import ADMIN
 from record import now
 
@@ -23,6 +23,7 @@ class Faults:
         self.step, self.has_new_keys = None, None
 
     async def run(self):
+        """Gives the length of the final log."""
         steps = [
             self.first_start,
             self.kill_leaders,
@@ -54,7 +55,7 @@ class Faults:
             await self.network.wait_for("/ready", self.everyone)
         await self.clients.finish()
         print(f"{(now() - began) / 1e6:5.0f} s  kill all, and read back", flush=True)
-        await self.read_back()
+        return await self.read_back()
 
     async def expect_receipts(self, at_least_s=2):
         """A quorum can talk from now on. Leaves things as they are until P6 is kept or broken."""
@@ -73,6 +74,7 @@ class Faults:
         self.network.start(self.everyone)
         await self.network.wait_for("/ready", self.everyone)
         self.clients.begin()
+        FirmClients(self.clients).begin()
         await self.expect_receipts(3)
 
     async def kill_leaders(self):
@@ -343,12 +345,15 @@ class Faults:
         # This blocks for seconds, which would count against any call that was still open.
         self.record("log", entries=logs[0])
         for node, log in zip(self.everyone, logs, strict=True):
-            digest = hashlib.sha256("".join(map(repr, log)).encode()).hexdigest()
-            self.record("digest", node=node, length=len(log), digest=digest)
+            self.record_digest("digest", node, log)
         code, output, errors = await audit
         self.record("audit", code=code, output=output + errors)
+        return len(logs[0])
 
-    async def read_all_from(self, node):
+    def record_digest(self, kind, node, log):
+        self.record(kind, node=node, length=len(log), digest=digest_of(log))
+
+    async def read_log_from(self, node):
         call, log, began = self.network.call, [], now()
         while True:
             page = await call(node, f"/v1/log?from={len(log)}&limit=1024", timeout_s=30)
@@ -360,8 +365,11 @@ class Faults:
                 await asyncio.sleep(0.5)
                 continue
             if not page["body"]["records"]:
-                break
+                return log
             log += map(compact, page["body"]["records"])
+
+    async def read_all_from(self, node):
+        call, log = self.network.call, await self.read_log_from(node)
         self.record("handovers", **await call(node, "/v1/handovers", timeout_s=30))
         self.record("evidence", **await call(node, "/evidence", door=ADMIN, timeout_s=30))
         self.record_saved_evidence(node)

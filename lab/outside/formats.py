@@ -4,6 +4,7 @@ import hashlib
 import struct
 from dataclasses import dataclass
 from functools import cache
+from typing import Any, NamedTuple
 
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
@@ -12,13 +13,15 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 RESULTS, EXPIRED, BALANCE, HANDOVER, SETTINGS = 6, 7, 8, 11, 16
-SEAL = 12
-PAY, CHANGE, FREEZE, GOVERN = range(4)
-SIGNING_KEY, RECOVERY_KEY, CONSENT = range(3)
+SEAL, HOLD_STATUS = 12, 21
+PAY, CHANGE, FREEZE, GOVERN, HOLD, SETTLE, RELEASE = range(7)
+SIGNING_KEY, RECOVERY_KEY, CONSENT, POLICY = range(4)
+# The microseconds of a deadline that claims its reference, and names no payer.
+CLAIM_MARK = 999_983
 REJECTIONS = (
     "insufficient_funds overflow below_reserve wrong_key frozen consent_required wrong_sequence "
     "no_account short_of_signatures lapsed key_reused unworkable not_awaited not_a_member "
-    "too_many_accounts duplicate_reference"
+    "too_many_accounts duplicate_reference no_hold hold_expired too_many_holds approval_required"
 ).split()
 PARAMETERS = (
     "max_deadline_ahead_ms max_clock_skew_ms max_batch_lifetime_ms max_batch_bytes "
@@ -61,17 +64,47 @@ def key_of(written):
     return key
 
 
+Leg = tuple[bytes, bytes, str, int]  # source, target, currency and amount
+
+
+class Policy(NamedTuple):
+    keys: tuple[bytes, ...]
+    threshold: int
+    daily_limits: tuple[tuple[str, int], ...]
+
+
+class Terms(NamedTuple):
+    legs: tuple[Leg, ...]
+    resolver: bytes
+    expiry: int
+    lock: bytes
+    memo: bytes
+
+
 @dataclass(slots=True)
 class Transfer:
-    """A parsed transfer. `action` is a list of legs, or the fields of a change or a freeze."""
+    """A parsed transfer. `action` is a list of legs, or the fields of a change or a freeze.
+
+    For a hold, a settlement or a release it is the terms, the hold's id and the amounts to pay.
+    """
 
     id: str
     reference: bytes
     deadline: int
     signers: list
     kind: int
-    action: object
+    action: Any
     data: bytes
+
+    def legs(self):
+        if self.kind >= HOLD:
+            return self.action[0].legs
+        return self.action if self.kind == PAY else []
+
+    def claim_count(self):
+        """How many signers its deadline names as payers, or None if it claims no reference."""
+        count = self.deadline % 10**6 - CLAIM_MARK
+        return count if self.data[:2] == b"\x11\x4f" and 0 <= count <= 8 else None
 
     def is_signed(self):
         cut = len(self.data) - 64 * len(self.signers)
@@ -88,6 +121,27 @@ def parse_leg(data, at):
     return source, target, currency.decode(), amount
 
 
+def parse_legs(data, at):
+    return [parse_leg(data, at + 4 + 75 * it) for it in range(data[at])]
+
+
+def parse_hold(action, memo):
+    legs = tuple(parse_legs(action, 1))
+    rest = action[5 + 75 * len(legs) :]
+    resolver, expiry, has_lock = struct.unpack_from("<32sQ?", rest)
+    lock, rest = rest[41 : 41 + 32 * has_lock], rest[41 + 32 * has_lock :]
+    amounts = struct.unpack_from(f"<{len(legs)}Q", rest, 36) if action[0] == SETTLE else None
+    return Terms(legs, resolver, expiry, lock, memo), rest[:32].hex(), amounts
+
+
+def parse_policy(data):
+    if data[0]:
+        end = 5 + 32 * data[1]
+        keys = tuple(data[it : it + 32] for it in range(5, end, 32))
+        limits = struct.iter_unpack("<3sQ", data[end + 5 :])
+        return Policy(keys, data[end], tuple((it.decode(), amount) for it, amount in limits))
+
+
 def parse(data):
     if data[:2] == b"\x11\x54":
         leg = parse_leg(data, 18)
@@ -99,7 +153,9 @@ def parse(data):
         at = 47 + 64 * count
         kind, action = data[at], None
         if kind == PAY:
-            action = [parse_leg(data, at + 5 + 75 * it) for it in range(data[at + 1])]
+            action = parse_legs(data, at + 1)
+        elif kind >= HOLD:
+            action = parse_hold(data[at : at + size], memo=data[at + size : -64 * count])
         elif kind != GOVERN:
             wallet, currency, sequence = struct.unpack_from("<32s3sQ", data, at + 1)
             action = wallet, currency.decode(), sequence, data[at + 44 : at + size]
@@ -110,6 +166,31 @@ def parse(data):
 
 def leg_bytes(source, target, currency, amount):
     return source + target + currency.encode() + u64(amount)
+
+
+def legs_bytes(legs):
+    return u32(len(legs)) + b"".join(leg_bytes(*it) for it in legs)
+
+
+def optional(data):
+    return b"\1" + data if data else b"\0"
+
+
+def terms_bytes(it):
+    return legs_bytes(it.legs) + it.resolver + u64(it.expiry) + optional(it.lock)
+
+
+def policy_bytes(it):
+    if not it:
+        return optional(None)
+    data = u32(len(it.keys)) + b"".join(it.keys) + bytes([it.threshold]) + u32(len(it.daily_limits))
+    return optional(data + b"".join(name.encode() + u64(most) for name, most in it.daily_limits))
+
+
+def policy_of(settings):
+    if it := settings.get("policy"):
+        limits = tuple((limit["currency"], int(limit["amount"])) for limit in it["daily_limits"])
+        return Policy(tuple(map(key_of, it["keys"])), it["threshold"], limits)
 
 
 def unsigned_plain(network, leg, reference, deadline, memo):
@@ -192,7 +273,13 @@ def settings_bytes(it):
     data += b"\1" + key_of(it["recovery_key"]) if it["recovery_key"] else b"\0"
     data += struct.pack("<?2Q", it["consent"], it["sequence"], it["recovery_sequence"])
     data += struct.pack("<Q?Q", int(it["locked"]), it["frozen"], it["freeze_sequence"])
-    return data + u64(it["height"]) + u64(it["timestamp"])
+    more = u64(int(it.get("held") or 0)) + policy_bytes(policy_of(it))
+    more += u64(int(it.get("spent_today") or 0))
+    return data + u64(it["height"]) + u64(it["timestamp"]) + more * any(more)
+
+
+def hold_status_bytes(name, it):
+    return unhex(name) + struct.pack("<?2Q", it["open"], it["height"], it["timestamp"])
 
 
 def root_of(inclusion):

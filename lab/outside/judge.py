@@ -24,6 +24,8 @@ PASSING_REFUSALS = set(
     "wrong_key".split()
 )
 CALLS = ["submit", "lookup", "balance", "settings", "statement", "page"]
+CALLS += ["hold", "supply", "debits", "debit_page"]
+KINDS = ["payments", "changes", "freezes", "governance entries", "holds", "settlements", "releases"]
 
 # Whether a claim's signature verifies. The runs on tampered records share it.
 VERIFIED = {}
@@ -33,6 +35,16 @@ def compact(record):
     """A log record as its position, height, time, outcome and bytes."""
     fields = [record[it] for it in ["position", "height", "timestamp"]]
     return [*fields, outcome_code(record["outcome"]), record["transfer"]["bytes"]]
+
+
+def digest_of(log):
+    return hashlib.sha256("".join(map(repr, log)).encode()).hexdigest()
+
+
+def is_undone(code):
+    """Whether legs had moved before the rejection. Claims and limits are checked before any has."""
+    early = "duplicate_reference", "approval_required"
+    return code >= 32 and formats.REJECTIONS[code % 32 - 1] not in early
 
 
 def reference_of(transfer):
@@ -150,21 +162,26 @@ class Judge:
                 entered += 1
             if transfer.kind == formats.GOVERN:
                 continue
-            if transfer.kind == formats.PAY and any(
-                it[2] not in replay.currencies for it in transfer.action
-            ):
+            if any(it[2] not in replay.currencies for it in transfer.legs()):
                 wrong.append(f"position {position} names a currency that its epoch lacks")
             elif code not in (allowed := replay.execute(position, height, now, transfer)):
                 wrong.append(f"position {position} has outcome {code}, and should have {allowed}")
         return replay, wrong
 
-    def one_log(self):
-        """P1: all logs are the same, at the end and whenever they were read."""
-        digest = hashlib.sha256("".join(map(repr, self.log)).encode()).hexdigest()
-        for it in self.events["digest"]:
-            self.seen["whole logs compared"] += 1
+    def differing_logs(self, kind, name):
+        digest = digest_of(self.log)
+        for it in self.events[kind]:
+            self.seen[f"{name} logs compared"] += 1
             if it["digest"] != digest:
                 yield f"the log of {it['node']} differs: {it['length']} of {len(self.log)} entries"
+
+    def coding_loses_nothing(self):
+        """Once members have dropped their copies, the pieces give the same log."""
+        yield from self.differing_logs("coded_digest", "coded")
+
+    def one_log(self):
+        """P1: all logs are the same, at the end and whenever they were read."""
+        yield from self.differing_logs("digest", "whole")
         for event in self.honest("page"):
             page = list(map(compact, event["body"]["records"]))
             self.seen["log pages read under load"] += bool(page)
@@ -277,6 +294,9 @@ class Judge:
                 yield f"{event['node']} refused {sent['id']} as {reason}, and it is in the log"
             elif sent["is_valid"]:
                 yield f"{event['node']} refused the valid transfer {sent['id']} as {reason}"
+        elif reason == "no_hold":
+            if formats.parse(unhex(sent["bytes"])).kind not in (formats.SETTLE, formats.RELEASE):
+                yield f"{event['node']} refused {sent['id']}, which ends no hold, as {reason}"
         elif answer["status"] not in ("pending", "behind") and reason not in PASSING_REFUSALS:
             yield f"{event['node']} answered a submission with {answer}"
 
@@ -310,10 +330,12 @@ class Judge:
         """P7: only valid, signed orders are in the log, with the outcomes that the rules give."""
         sent = {it["bytes"]: it["is_valid"] for it in self.events["signed"]}
         for (position, _, _, code, data), transfer in zip(self.log, self.transfers, strict=True):
-            kind = ["payments", "changes", "freezes", "governance entries"][transfer.kind]
+            kind = KINDS[transfer.kind]
             if transfer.kind == formats.PAY and len(transfer.action) > 1:
                 kind = "payments of several legs"
-                self.seen["payments undone at a later leg"] += code >= 32
+                self.seen["payments undone at a later leg"] += is_undone(code)
+            elif transfer.kind == formats.CHANGE and transfer.action[3][0] == formats.POLICY:
+                kind = "changes of a policy"
             elif transfer.kind == formats.CHANGE and transfer.action[3][0] != formats.CONSENT:
                 kind = "changes of a wallet's key"
             self.seen[
@@ -326,11 +348,12 @@ class Judge:
         held = Counter()
         for name in (it for it in replay.history if isinstance(it, tuple)):
             account = replay.get(name)
-            held[name[1]] += account.amount
+            held[name[1]] += account.amount + account.held
             if account.amount < account.locked:
                 yield f"{address(name[0])} holds less than its reserves"
-        if +held != +Counter(replay.supply):
-            yield f"accounts hold {held}, but the issuers gave out {replay.supply}"
+        supply = {it: replay.get(it) for it in replay.currencies}
+        if +held != +Counter(supply):
+            yield f"accounts hold {held}, but the issuers gave out {supply}"
 
     def true_reads(self):
         """Balances, counts and settings are the replay's at their height, and are well signed."""
@@ -509,7 +532,8 @@ class Judge:
 
     def lengths_implied(self):
         """Each answer about the present, with the longest log of which it is true."""
-        for event in [*self.honest("balance"), *self.honest("settings")]:
+        kinds = ["balance", "settings", "hold", "supply", "debits"]
+        for event in (it for kind in kinds for it in self.honest(kind)):
             if "height=" not in event["path"]:
                 yield event, bisect_right(self.heights, event["body"]["height"])
         yield from ((it, it["start"]) for it in self.honest("page") if not it["body"]["records"])
@@ -607,4 +631,5 @@ CHECKS = [
     Judge.handovers,
     Judge.saved_proofs_stay_valid,
     Judge.nobody_honest_is_accused,
+    Judge.coding_loses_nothing,
 ]

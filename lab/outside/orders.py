@@ -7,7 +7,7 @@ from collections import defaultdict
 from nacl.signing import SigningKey
 
 import formats
-from formats import CHANGE, CONSENT, FREEZE, PAY, RECOVERY_KEY, SIGNING_KEY, address, u32, u64
+from formats import CHANGE, CONSENT, FREEZE, PAY, RECOVERY_KEY, SIGNING_KEY, address, u64
 from record import now
 
 # The euro comes by an amendment. Orders name it from the start.
@@ -26,7 +26,8 @@ class Orders:
         # These change their keys and consent, and are frozen and thawed.
         self.changing = self.rich[4:20] + self.poor[:4] + self.unfunded[:12]
         self.treasury = self.new_key()
-        self.opening = [(it, "USD", 10**8) for it in [*self.rich, self.treasury]]
+        self.firms = [self.new_key() for _ in range(10)]  # These take policies.
+        self.opening = [(it, "USD", 10**8) for it in [*self.rich, self.treasury, *self.firms]]
         self.opening += [(it, "USD", 3000) for it in self.poor]
         self.opening += [(it, "MXN", 10**7) for it in self.providers]
         # What some validator last said. It may be stale or false, which is part of the test.
@@ -88,7 +89,7 @@ class Orders:
         if signers is None:
             signers = [leg[0] for leg in legs]
             signers += [leg[1] for leg in legs if leg[1] in self.changing and self.is_often()]
-        action = bytes([PAY]) + u32(len(legs)) + b"".join(formats.leg_bytes(*it) for it in legs)
+        action = bytes([PAY]) + formats.legs_bytes(legs)
         return self.order([(it, self.key(it)) for it in dict.fromkeys(signers)], action)
 
     def is_often(self):
@@ -150,7 +151,7 @@ class Orders:
     def theft(self):
         """Well signed, by a key that never had a say in the wallet."""
         thief, victim = self.random.sample(self.rich, 2)
-        action = bytes([PAY]) + u32(1) + formats.leg_bytes(victim, thief, "USD", 1000)
+        action = bytes([PAY]) + formats.legs_bytes([(victim, thief, "USD", 1000)])
         return [self.order([(victim, thief)], action)]
 
     def invalid(self):
