@@ -7,6 +7,10 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 - Step 4 of the upgrade makes a second folder `signer`, without a warning, if the first signer is away.
 - A loaded validator's folder once audited as incomplete after a power cut, since a batch was missing.
 
+## Coded history
+
+- With two of seven members just killed, [two others answered `behind` for 4 s](bugs/known-46-the-second-checker.md#what-failed) in the middle of the coded log.
+
 ## Not tried since the fixes
 
 A liar that signs, or validators with wrong clocks, against the new outboxes. A real S3 service.

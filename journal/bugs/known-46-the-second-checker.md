@@ -30,12 +30,15 @@ The first run, at b4721a98, failed in the new step for coding, and nowhere else.
    We guessed that the leader had been killed, and added a wait of 10 s. The validators' logs showed that it lived, so the wait is gone again, since it could hide the fault.
    The cause is not known. It began 5 s after two members were killed, so requests to those may have waited to count as lost (`pieces/holders.rs`).
 
-So that step runs only with `--coded`, and has not yet passed in its present form.
+So that step runs only with `--coded`, and has not yet passed in its present form. The second run still had the wait, and got no `behind`.
+
+That run showed a mistake in the model, which the copy has too. A firm removed its policy, and then came a change that two of the policy's keys had signed.
+The ledger said `wrong_key`, since the second key no longer counted. The model looked only at the first. We corrected it, and judged the same record again.
 
 ## The old quorum's 60 s
 
-**An allowance is still needed.** In the first run, the first new receipt came 11.7 s after all seven could talk, and all were ready after 15.4 s. P6 allows 10 s.
-Two members started again from a checkpoint, one after 6 s and the other after 12 s. That is known-22. We left the limit as it was.
+**An allowance is still needed.** In the first run, the first new receipt came 11.7 s after all seven could talk, and all were ready after 15.4 s. In the second, that took 12.8 s. P6 allows 10 s.
+In the first, two members started again from a checkpoint, one after 6 s and the other after 12 s. That is known-22. We left the limit as it was.
 
 ## Left out
 

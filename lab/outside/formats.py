@@ -142,6 +142,7 @@ def parse_policy(data):
         return Policy(keys, data[end], tuple((it.decode(), amount) for it, amount in limits))
 
 
+@cache
 def parse(data):
     if data[:2] == b"\x11\x54":
         leg = parse_leg(data, 18)

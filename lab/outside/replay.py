@@ -72,7 +72,8 @@ class Replay(State):
         elif by_recovery:
             fields["recovery_sequence"] = due + 1
         is_wrong = not by_recovery and (keys[0] != wallet.signing_key or needs_recovery)
-        return codes(wrong_key=is_wrong), due, fields
+        # Further signers are those of a policy that has gone, unless one is the new key.
+        return codes(wrong_key=is_wrong or set(keys[1:]) - {value}), due, fields
 
     def change_by_policy(self, name, keys, setting):
         """The same, for a wallet that has a policy or takes one."""
