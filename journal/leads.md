@@ -11,6 +11,11 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 - With two of seven members just killed, [two others answered `behind` for 4 s](bugs/known-46-the-second-checker.md#what-failed) in the middle of the coded log.
 
+## Under load
+
+- While links were reset at 15% of reads and f were down, 13 transfers expired at a validator that had taken them, and that paid two later ones.
+- `audit --config` once failed a healthy member after a kill.
+
 ## Not tried since the fixes
 
 A liar that signs, or validators with wrong clocks, against the new outboxes. A real S3 service.
