@@ -9,7 +9,7 @@ And a backup with undone blocks gave their receipts for as long as its signer wa
 
 **Fix.** The signer refuses to answer, and says why in its log. The start then goes by the archive's copy, as it does again when the signer is away. During H12's silence, peers count as silent for H11, so the member says "behind".
 
-If the archive is restored as well, every copy of the record is gone. That member has a damaged signer, and counts among the f.
+If the archive is restored as well, every copy of the record is gone. That member has a damaged signer, and counts among the f. **This stays open,** and `h12_undone_blocks_stay_out_although_every_record_of_the_loss_is_gone` is marked. It shows only that such a folder starts.
 
 **Test.** `h12_nor_does_one_give_void_receipts_if_its_signer_is_away_or_has_a_damaged_record`.
 

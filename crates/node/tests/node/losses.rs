@@ -15,6 +15,7 @@ use tidewater_node::{
 use tidewater_ordering::Message::Pong;
 use tidewater_protocol::{Now, Transfer, Uptime};
 use tidewater_storage::Error::Forked;
+use tidewater_testkit::expect_failure;
 use tidewater_validator::{Action, CatchUpMessage, Input, Machine, Message, Status};
 
 use crate::harness::{Testnet, wait_until};
@@ -363,6 +364,31 @@ fn h12_an_archive_with_another_members_record_of_the_loss_is_no_backup_from_befo
     fs::remove_dir_all(&testnet.configs[1].data).unwrap();
     testnet.start(1, Hooks::default());
     pay(&testnet, 1);
+}
+
+#[test]
+fn h12_a_backup_from_just_before_a_second_acceptance_starts() {
+    let (mut testnet, _) = after_a_loss(of_version_5(), 5);
+    go_on_without_member_0(&mut testnet);
+    pay(&testnet, 1);
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    let restore = back_up(&testnet.configs[1].data);
+    go_on_without_member_0(&mut testnet);
+    testnet.stop(1);
+    restore();
+    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    expect_failure("second-3", "HoldsUndoneBlocks", || assert!(refusal.is_none(), "{refusal:?}"));
+}
+
+#[test]
+fn h12_undone_blocks_stay_out_although_every_record_of_the_loss_is_gone() {
+    let (mut testnet, _) = after_a_loss(of_version_5(), 5);
+    go_on_without_member_0(&mut testnet);
+    testnet.stop(1);
+    fs::write(testnet.mark_path(1).with_extension("left-out"), [0; 8192]).unwrap();
+    ["data", "archive"].into_iter().for_each(|part| find_again(&testnet, 1, part));
+    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    expect_failure("unloss-2", "it starts", || assert!(refusal.is_some(), "it starts"));
 }
 
 #[test]
