@@ -24,6 +24,7 @@ So two references are in doubt if the numbers of one are among the other's, with
 
 A tester found that this refused `Manager Salary Mar 2027` after February's, and `ACME-BILL-7-2` after `ACME-BILL-7` (repay-6). Now a shared word abbreviates no other, and a date with two words has a day.
 We first asked that beside a plain date too, so `2027-01-15` was paid again as `Fri-15-Jan-2027` (second-1). It now holds only between two labels.
+We also asked for a space, so `Fri-15-Jan` was paid again as `Friday-15-January`. Now only one appended digit sets such labels apart.
 Beside a number up to 31, months of which one abbreviates the other, as `VII` and `VIII`, still need the code.
 
 **Tests.** Those in `dates.rs`, and `nor_is_a_date_in_an_unlisted_language`, with a kept and a lost outbox.

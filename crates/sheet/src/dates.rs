@@ -59,7 +59,8 @@ impl<'a> AnyDates<'a> {
             let other = Date::of(paid).expect("it was inserted");
             !(date.is_label && other.is_label)
                 || ((date.is_part_of(&other) || other.is_part_of(&date))
-                    && !(date.is_wordy || other.is_wordy)
+                    && !(date.lacks_a_day || other.lacks_a_day)
+                    && !(date.is_wordy && (is_item_of(paid, unpaid) || is_item_of(unpaid, paid)))
                     && !is_next(paid, unpaid, counters))
         })
     }
@@ -73,10 +74,13 @@ impl<'a> AnyDates<'a> {
     }
 }
 
+#[derive(Default)]
 struct Date {
     is_label: bool,
-    /// As `ACME-BILL-7` is. Only beside a plain date is it taken for one.
+    /// It has two words, which in a date are a month and a weekday.
     is_wordy: bool,
+    /// As `Salary Feb 2027` does. Only beside a plain date is it taken for one.
+    lacks_a_day: bool,
     words: Vec<String>,
     /// In ascending order.
     numbers: Vec<u32>,
@@ -93,8 +97,7 @@ impl Date {
         };
         let Some(numbers) = runs.iter().map(number).collect::<Option<Vec<u32>>>() else {
             let is_day_number = runs[0].parse().is_ok_and(|it| DAY_NUMBERS.contains(&it));
-            let any_day =
-                Self { is_label: false, is_wordy: false, words: Vec::new(), numbers: Vec::new() };
+            let any_day = Self::default();
             return (is_day_number && runs.len() <= 2 && !is_label(text)).then_some(any_day);
         };
         let words = day.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
@@ -104,13 +107,12 @@ impl Date {
             && words.len() <= MAX_WORDS
             && !is_code(day)
             && (numbers.len() > 1 || words.iter().any(|it| it.len() > 2));
-        // A weekday comes with a day, and with a year or a space.
-        let is_wordy = words.iter().filter(|it| it.len() > 2).count() > 1
-            && matches!(numbers[..], [only] if only > 31 || !day.contains(' '));
+        let is_wordy = words.iter().filter(|it| it.len() > 2).count() > 1;
+        let lacks_a_day = is_wordy && matches!(numbers[..], [only] if only > 31);
         let numbers = numbers.iter().map(|it| it % 100);
         let mut numbers = Vec::from_iter(numbers.chain(minute.map(|it| FIRST_MINUTE + it)));
         numbers.sort_unstable();
-        has_shape.then_some(Self { is_label, is_wordy, words, numbers })
+        has_shape.then_some(Self { is_label, is_wordy, lacks_a_day, words, numbers })
     }
 
     /// Each choice among its numbers.
@@ -138,6 +140,11 @@ impl Date {
 /// Whether a number directly follows a letter, as in `X7K2`.
 fn is_code(text: &str) -> bool {
     text.as_bytes().windows(2).any(|it| it[0].is_ascii_alphabetic() && it[1].is_ascii_digit())
+}
+
+/// As `ACME-BILL-7-2` is of `ACME-BILL-7`. No format writes a year with one digit.
+fn is_item_of(item: &str, whole: &str) -> bool {
+    item.strip_prefix(whole).is_some_and(|it| matches!(it.as_bytes(), [_, b'0'..=b'9']))
 }
 
 /// As `mrt` does `maart`.
@@ -180,7 +187,7 @@ mod tests {
     fn a_date_is_noticed_in_any_language() {
         let changes = "2027-01 > Kohi-2027|Kohi-4711 > Kohi-11|1-2 > Kohi-2|\
             2027-01-15 > Fri-15-Jan-2027|Fri-15-Jan-2038 > Friday-15-January-2038|\
-            2035-01 > styczen 2035 roku|\
+            2035-01 > styczen 2035 roku|Fri-15-Jan > Friday-15-January|Fri-15-Jan > Fri-15-Jan-27|\
             2027-01-15 > Paraire, 15 Kohitatea 2027|46402 > Paraire, te 15 o Kohitatea 2027|\
             Kohi-27 > Paraire, te 1 o Kohitatea 2027|2027-01-15 > Paraire 15/01/2027|\
             2027-01-15 10:30 > Paraire, 15 Kohitatea 2027 10:30:00 AM|\
