@@ -392,6 +392,31 @@ fn h12_undone_blocks_stay_out_although_every_record_of_the_loss_is_gone() {
 }
 
 #[test]
+fn h12_an_archive_from_between_two_losses_is_refused_although_its_record_is_unreadable() {
+    let (mut testnet, _) = after_a_loss(of_version_5(), 5);
+    go_on_without_member_0(&mut testnet);
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    let restores = OTHERS.map(|index| back_up(testnet.configs[index].data.parent().unwrap()));
+    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    (0..5).for_each(|_| _ = pay(&testnet, 1));
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    let (config, between) = (testnet.configs[1].clone(), testnet.folder.path().join("between"));
+    fs::rename(&config.archive.location, &between).unwrap();
+    restores.into_iter().for_each(|restore| restore());
+    go_on_without_member_0(&mut testnet);
+    testnet.stop(1);
+
+    let mut records =
+        fs::read_dir(&between).unwrap().map(|it| it.unwrap().path().join("accepted-loss"));
+    fs::write(records.find(|it| it.exists()).unwrap(), "z").unwrap();
+    fs::remove_dir_all(&config.data).unwrap();
+    fs::remove_dir_all(&config.archive.location).unwrap();
+    fs::rename(between, &config.archive.location).unwrap();
+    let refusal = Node::start(&config, Hooks::default()).err();
+    expect_failure("second-4", "it starts", || assert!(refusal.is_some(), "it starts"));
+}
+
+#[test]
 fn h12_a_further_backup_that_turns_up_in_time_is_kept() {
     let (mut testnet, saved) = after_a_loss(of_version_5(), 5);
     accept_loss(&testnet.configs[1], testnet.genesis.hash()).unwrap();
