@@ -383,6 +383,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [again-4: a paid key got a veto, and was then called rejected](again-4-a-veto-beside-a-payment.md)
 - [again-6: what an older gateway had rejected was paid without its UETR](again-6-an-older-rejection-without-its-uetr.md)
 - [again-7: `pay-file` paid 2,027.00 for `$950.00`](again-7-an-amount-with-its-currency.md)
+- [banks-10: one liar altered a paid transfer's signature](banks-10-a-liar-alters-a-signature.md)
+- [banks-11: a rejected UETR was called applied](banks-11-a-veto-called-applied.md)
+- [banks-12: a paid key got 422 at a copy whose key was replaced](banks-12-a-copy-with-a-replaced-key.md)
+- [banks-13: `pay-file` exited with 1 for a paid file](banks-13-pay-file-exits-with-1-for-a-paid-file.md)
+- [banks-13: with its signer down, the gateway exited with 2](banks-13-the-gateway-exits-with-2-without-its-signer.md)
+- [banks-16: a later debit under a reference hid its payment](banks-16-a-fee-hides-a-payment.md)
 - [banks-2: slow signers let most rows expire](banks-2-slow-signers.md)
 - [banks-3: the gateway never paid with most keys of a policy, nor to a bank that requires consent](banks-3-the-gateway-never-pays-under-a-policy.md)
 - [banks-4: an exchange named the payee's customer on the provider's credit too](banks-4-the-providers-customer.md)
@@ -391,14 +397,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [banks-7: a memo put a formula into a statement's CSV](banks-7-a-formula-in-a-statement.md)
 - [banks-8: `wallet open` could not be finished after a rejection](banks-8-wallet-open-stays-rejected.md)
 - [banks-9: one liar made Python's statements fail](banks-9-a-height-with-a-point.md)
-- [banks-10: one liar altered a paid transfer's signature](banks-10-a-liar-alters-a-signature.md)
-- [banks-11: a rejected UETR was called applied](banks-11-a-veto-called-applied.md)
-- [banks-12: a paid key got 422 at a copy whose key was replaced](banks-12-a-copy-with-a-replaced-key.md)
-- [banks-13: `pay-file` exited with 1 for a paid file](banks-13-pay-file-exits-with-1-for-a-paid-file.md)
-- [banks-13: with its signer down, the gateway exited with 2](banks-13-the-gateway-exits-with-2-without-its-signer.md)
-- [banks-16: a later debit under a reference hid its payment](banks-16-a-fee-hides-a-payment.md)
 - [campaign-40: in a partition among 100, a client waited over 10 s](campaign-40-a-wait-in-a-partition.md)
-- [campaign-41: under replays among 100, 2.1% of transfers were not acked](campaign-41-replays-among-100.md)
+- [campaign-41: under replays among 100, up to 3.6% of transfers were not acked](campaign-41-replays-among-100.md)
+- [campaign-42: the campaign with 100 validators filled the machine's memory](campaign-42-the-campaign-filled-the-memory.md)
 - [connect-1: a date in another order was paid twice](connect-1-a-date-in-another-order.md)
 - [connect-2: during a restore, webhooks and readers jumped over the backup's movements](connect-2-restore-skips-movements.md)
 - [connect-3: 1.00 was paid for 1,250.00](connect-3-a-split-amount.md)
@@ -416,6 +417,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [credits-4: a backup from before the upgrade stopped a running connector](credits-4-an-old-backup-stops-the-feed.md)
 - [credits-5: a return took another day's payment, and then paid twice](credits-5-a-return-comes-before-its-payment.md)
 - [credits-6: a fee's credit got the payee's customer](credits-6-a-fee-takes-the-customer.md)
+- [crowd-1: the least memory setting of b1e7e849 no longer starts](crowd-1-an-old-memory-setting.md)
 - [disks-1: a stop took a record that it could not read for the end of the log](disks-1-a-stop-archives-a-short-ending.md)
 - [disks-2: a bad sector was repaired only if its error was EIO](disks-2-a-bad-sector-is-not-repaired.md)
 - [disks-3 (records-1): a validator without a signer loses its mark by a join](disks-3-a-join-loses-the-mark.md)
@@ -441,6 +443,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [history-5: a short ending hid the complete one](history-5-a-short-ending-hides-the-full-one.md)
 - [history-6: a stop that archived nothing exited with 0](history-6-a-stop-during-a-start.md)
 - [iso-1: a return went to another bank, and its `RtrId` paid again](iso-1-a-return-goes-to-another-bank.md)
+- [iso-10: two smaller faults of the gateway](iso-10-two-smaller-faults-of-the-gateway.md)
 - [iso-2: a paid transaction got `RJCT AM05`](iso-2-a-paid-repeat-is-called-rejected.md)
 - [iso-3: `RJCT AM05`, and then paid](iso-3-am05-without-a-veto.md)
 - [iso-4: a bank that issues its currency made no veto](iso-4-an-issuer-makes-no-veto.md)
@@ -449,17 +452,10 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [iso-7: an invalid return did not stop its message](iso-7-an-invalid-return-does-not-stop-its-message.md)
 - [iso-8: a gateway with a slow clock paid after the cut-off](iso-8-a-slow-clock-pays-after-the-cut-off.md)
 - [iso-9: three kinds of transaction stayed `PDNG` on a sound network](iso-9-pending-for-ever.md)
-- [iso-10: two smaller faults of the gateway](iso-10-two-smaller-faults-of-the-gateway.md)
 - [known-1: upgraded validators without signers fork the log](known-1-validators-without-signers-fork-the-log.md)
-- [known-2: after `accept-loss`, the order of starts drops archived payments](known-2-order-of-starts-drops-archived-payments.md)
-- [known-3: coded history is lost with too many archives](known-3-coded-history-needs-twenty-pieces.md)
-- [known-4: a copy that has rotted counts as whole until it is read](known-4-rot-is-unknown-until-it-is-read.md)
-- [known-5: operators who wipe every copy lose the history](known-5-wipes-without-a-turn.md)
-- [known-6: a restored database forgot the wallets that were watched since](known-6-restore-forgets-watched-wallets.md)
-- [known-7: two spellings at once were both paid](known-7-two-spellings-at-once.md)
-- [known-8: a rolling change of keys paid twice](known-8-a-rolling-change-of-keys.md)
-- [known-9: "rejected", and then paid](known-9-rejected-and-then-paid.md)
 - [known-10: a reference was paid again 35 days after its outbox was lost](known-10-paid-again-after-35-days.md)
+- [known-101: after `accept-loss`, one late member stops the running quorum](known-101-late-member-stops-the-quorum.md)
+- [known-103: the connector and `pay-file` called an undone payment applied](known-103-the-connector-calls-an-undone-payment-applied.md)
 - [known-11: a bank that could not veto said `RJCT`, and paid later](known-11-rjct-then-acsc.md)
 - [known-12: a repeat that gained or lost an id was paid again](known-12-a-repeat-with-other-ids-pays-twice.md)
 - [known-13: two desks could both hear that they had settled a hold](known-13-two-desks-one-receipt.md)
@@ -468,10 +464,11 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-16: a resolver chose which invoice looked paid](known-16-a-resolver-chooses-the-invoice.md)
 - [known-17: a restart of two upgraded validators halts the network](known-17-a-restart-without-signers-halts.md)
 - [known-18: a refusal that waited for its poll took everybody's room](known-18-a-waiting-refusal-took-the-room.md)
-- [known-19: one client's look-ups collapse on starved cores](known-19-look-ups-on-starved-cores.md)
+- [known-19: one client's look-ups collapsed on starved cores](known-19-look-ups-on-starved-cores.md)
+- [known-2: after `accept-loss`, the order of starts drops archived payments](known-2-order-of-starts-drops-archived-payments.md)
 - [known-20: the simulator took a slow reading for a stuck one](known-20-slow-readings-passed-for-stuck.md)
 - [known-21: leaders that hurry one voter stop receipts for up to 17.6 s (open)](known-21-hurried-voters-are-ordering-6.md)
-- [known-22: a quorum with old disks took up to 64 s to give receipts](known-22-a-quorum-with-old-disks.md)
+- [known-22: a quorum with old disks gives no receipts until it has caught up](known-22-a-quorum-with-old-disks.md)
 - [known-23: a start waited for its archive, although peers could help](known-23-a-start-waits-for-its-archive.md)
 - [known-24: archives that ended between a handover and its seal could not rebuild](known-24-archives-end-before-the-seal.md)
 - [known-25: a join that is slower than the network does not end (open)](known-25-a-join-that-is-too-slow.md)
@@ -480,18 +477,25 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-27: retired keys deceive a client, or stop it](known-27-retired-keys.md)
 - [known-28: among four, one liar drew history at full rate without end](known-28-one-liar-draws-history.md)
 - [known-29: a full room blocked a first change of key, and a first freeze](known-29-a-full-room-blocks-the-defences.md)
+- [known-3: coded history is lost with too many archives](known-3-coded-history-needs-twenty-pieces.md)
 - [known-30: a liar held up a failing read, and three costs that nobody paid](known-30-a-liar-holds-up-a-failing-read.md)
 - [known-31: a former member replayed the passes that it saw](known-31-passes-and-the-admin-port.md)
 - [known-31, second half: the admin port had no login](known-31-the-admin-port-had-no-login.md)
-- [known-32: among many heavy clients, light ones get no favour (open)](known-32-light-clients-in-a-crowd.md)
+- [known-32: among many heavy clients, light ones get no favour](known-32-light-clients-in-a-crowd.md)
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md)
 - [known-34: nobody got whole after all had lost one file of state](known-34-state-that-every-member-lost.md)
-- [known-35: a stranger's statement of coded history is slow (open)](known-35-a-strangers-slow-statement.md)
-- [known-36: memory that the bound leaves out](known-36-memory-beyond-the-bound.md)
+- [known-35: a stranger's statement of coded history was slow](known-35-a-strangers-slow-statement.md)
+- [known-36: memory that the bound left out](known-36-memory-beyond-the-bound.md)
 - [known-37: networks before protocol version 5 keep two mended bugs](known-37-before-version-5.md)
+- [known-4: a copy that has rotted counts as whole until it is read](known-4-rot-is-unknown-until-it-is-read.md)
+- [known-43: the simulator counted a wait in the SDK as "busy"](known-43-a-wait-counted-as-busy.md)
+- [known-46: the only checker of holds, policies and coding was not in the repository](known-46-the-second-checker.md)
+- [known-5: operators who wipe every copy lose the history](known-5-wipes-without-a-turn.md)
 - [known-51: the gateway's tests failed if a stall outlasted an order](known-51-a-stall-outlasts-the-gateways-order.md)
-- [known-101: after `accept-loss`, one late member stops the running quorum](known-101-late-member-stops-the-quorum.md)
-- [known-103: the connector and `pay-file` called an undone payment applied](known-103-the-connector-calls-an-undone-payment-applied.md)
+- [known-6: a restored database forgot the wallets that were watched since](known-6-restore-forgets-watched-wallets.md)
+- [known-7: two spellings at once were both paid](known-7-two-spellings-at-once.md)
+- [known-8: a rolling change of keys paid twice](known-8-a-rolling-change-of-keys.md)
+- [known-9: "rejected", and then paid](known-9-rejected-and-then-paid.md)
 - [ledgerrun-1: one payment was made twice if its wallet's policy went in between](ledgerrun-1-a-removed-policy-pays-twice.md)
 - [ledgerrun-2: after a restart, a height of 2 s ago was "too old"](ledgerrun-2-a-recent-height-called-too-old.md)
 - [ledgerrun-3: one key uses up a reference with a rejected hold (no bug)](ledgerrun-3-a-maker-uses-up-a-reference.md)
@@ -513,6 +517,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [members-6: `governance wait` called an unsigned withdrawal "in force"](members-6-wait-and-a-withdrawal.md)
 - [members-7: `draft` and `show` pass an amendment that the validators cannot read](members-7-parameter-too-new.md)
 - [memory-1: the bound on memory left out the policies of an older network](memory-1-policies-without-a-room.md)
+- [mends-1: a member that left erased its key before any archive had the handover](mends-1-a-leaver-erases-its-key-too-soon.md)
+- [mends-2: a wiped member can call an early history a fork (open)](mends-2-a-catch-up-on-an-early-move.md)
 - [money-1: `verify --received DAY` accepted a balance that retired keys had forged](money-1-retired-keys-and-the-day-of-receipt.md)
 - [money-2: a replaced key read later payments](money-2-a-replaced-key-reads-on.md)
 - [money-3: an issuer read any wallet's settings](money-3-an-issuer-reads-any-wallets-settings.md)
@@ -549,6 +555,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [paying-7: a folder with a horizon paid what it had called paid](paying-7-a-horizon-hides-a-rivals-receipt.md)
 - [paying-8: leads about paying that were no bugs](paying-8-leads-that-were-no-bugs.md)
 - [ports-31: many small holders of memory kept out a large page](ports-31-small-holders-kept-out-a-page.md)
+- [powercut-1: a founder's entry could hide rows of `genesis check`](powercut-1-an-entry-hides-rows.md)
+- [powercut-2: two steps of the upgrade failed with the package's owners](powercut-2-the-packages-owners.md)
+- [powercut-3: `audit --config` passed an archive that lacked sealed history](powercut-3-an-audit-passes-a-stale-archive.md)
+- [powercut-4: a damaged `accepted-loss` stopped every start](powercut-4-a-damaged-record-of-a-loss.md)
+- [powercut-5: `governance show` hid the parameters that an amendment left out](powercut-5-a-parameter-that-is-left-out.md)
+- [powercut-6: `accept-loss` on an emptied folder let an old backup start](powercut-6-an-acceptance-forgets-the-drop.md)
 - [readers-1: a paid transfer was "not in the log"](readers-1-not-in-the-log.md)
 - [readers-2: `--json follow` missed credits after an early restart](readers-2-json-follower-misses-credits.md)
 - [readers-3: on a full disk, a paid reference was an error](readers-3-a-full-disk-hides-a-payment.md)
@@ -557,6 +569,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [readers-6: a validator that had missed a handover called a valid pass false](readers-6-a-lagging-validator-denies-a-pass.md)
 - [readers-8: in an outage, a new feed could begin beyond the log's end](readers-8-feed-starts-beyond-the-log.md)
 - [reading-1, tellers-11: after an accepted loss, a new database skipped credits](reading-1-a-lost-database-misses-a-loss.md)
+- [reading-10: readers missed the credits of a wallet that was put back late](reading-10-wallets-that-come-back-late.md)
 - [reading-2: a database of b1e7e849 missed a loss from before its migration](reading-2-a-database-without-bookmarks.md)
 - [reading-3: overlapping connectors kept different group keys](reading-3-a-stale-group-key.md)
 - [reading-4: a wait in the connector shortened a hold](reading-4-a-wait-shortens-a-hold.md)
@@ -564,8 +577,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [reading-6: `balance?until=` answered 410 while the archive was out](reading-6-410-while-the-archive-is-out.md)
 - [reading-7: `verify` took an absent `--handovers` file for an empty one](reading-7-an-absent-file-of-handovers.md)
 - [reading-8: `authorization: bearer` got 401](reading-8-bearer-in-lower-case.md)
-- [reading-9: `sslrootcert` does not shut out the public authorities](reading-9-public-authorities-for-the-database.md)
-- [reading-10: readers missed the credits of a wallet that was put back late](reading-10-wallets-that-come-back-late.md)
+- [reading-9: `sslrootcert` did not shut out the public authorities](reading-9-public-authorities-for-the-database.md)
 - [reads-1: `audit --validator` took an absent `--handovers` file again](reads-1-an-audit-makes-its-own-file.md)
 - [reads-3: in an outage, a new client sent its whole pass to a former member](reads-3-a-whole-pass-in-an-outage.md)
 - [reads-4: `at:ADDRESS` was ignored if one other wallet was paid](reads-4-the-named-wallet-is-ignored.md)
@@ -577,9 +589,12 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [rebuild-4: an audit passed a coded archive whose base was spoiled](rebuild-4-an-audit-passes-a-spoiled-base.md)
 - [rebuild-5: an ending of an undone epoch counted again after the next handover](rebuild-5-an-undone-ending-counts-again.md)
 - [rebuild-6: a clean stop allowed the wipe of an old chunk's only sound copy](rebuild-6-a-wipe-takes-the-only-sound-copy.md)
+- [record-1: one slow clock dated payments back into an outage](record-1-one-slow-clock-dates-payments-back.md)
+- [record-2: a corrected clock got honest authors banned](record-2-a-corrected-clock-gets-an-author-banned.md)
+- [record-3: after a handover, a validator started with any memory setting](record-3-any-memory-setting-after-a-handover.md)
 - [records-2: a validator with a slow clock served expired passes](records-2-a-slow-clock-takes-expired-passes.md)
 - [records-3: a handover that every data folder had lost was not taken from the archive](records-3-a-lost-handover-is-not-taken-from-the-archive.md)
-- [recovery-1: second signers for images from the upgrade fork the log (open)](recovery-1-second-signers-after-an-upgrade.md)
+- [recovery-1: second signers for images from the upgrade forked the log](recovery-1-second-signers-after-an-upgrade.md)
 - [recovery-2: a stop was clean on a bare mount point, and after a failed rebuild](recovery-2-a-clean-stop-on-a-bare-mount-point.md)
 - [recovery-3: a restore forgot who is left out](recovery-3-a-restore-forgets-who-is-left-out.md)
 - [recovery-4: a member that was left out spread its lost handover](recovery-4-a-lost-handover-comes-back.md)
@@ -588,13 +603,16 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [recovery-7: an upgrade stayed in `starting` after the archives were mounted](recovery-7-an-upgrade-without-the-archives.md)
 - [recovery-8: a conversion that was killed at once failed the audit of sound files](recovery-8-a-killed-conversion-fails-the-audit.md)
 - [recovery-9: a history that b1e7e849 had upgraded was called a fork](recovery-9-an-early-move-and-two-releases.md)
-- [rescue-1: blocks that are held in full go with their incomplete commit (open)](rescue-1-held-blocks-go-with-their-commit.md)
+- [rescue-1: blocks that were held in full went with their incomplete commit](rescue-1-held-blocks-go-with-their-commit.md)
 - [rescue-2: a restore to an earlier epoch brought a lost handover back](rescue-2-a-restore-to-an-earlier-epoch.md)
-- [rescue-3: a restored member that starts before its signer forgets the loss (open in part)](rescue-3-a-restored-member-starts-before-its-signer.md)
+- [rescue-3: a restored member that started before its signer forgot the loss](rescue-3-a-restored-member-starts-before-its-signer.md)
 - [rescue-4: `governance status` called a lapsed move ready](rescue-4-a-lapsed-move-is-called-ready.md)
 - [rescue-5: a backup from before `--drop-incomplete` halted every member](rescue-5-a-backup-from-before-the-drop.md)
 - [rescue-6: a newcomer to an upgraded network stayed in epoch 0](rescue-6-a-silent-newcomer-is-never-greeted.md)
 - [restore-1: `accept-loss` took an archive that was not mounted for an empty one](restore-1-a-bare-mount-point-passes-for-an-archive.md)
+- [restore-10 and known-38: a renewed receipt fails again](restore-10-renewal-does-not-last.md)
+- [restore-11: `audit --archive` calls a destroyed archive of version 1 sound](restore-11-empty-archive-called-sound.md)
+- [restore-12: a network of version 2 with a long history cannot be upgraded](restore-12-version-2-disk-full.md)
 - [restore-2: a start set the archiver's nine minutes back](restore-2-a-start-resets-the-ten-minutes.md)
 - [restore-3: one passing read error made `accept-loss` drop archived payments](restore-3-accept-loss-passes-over-an-ending.md)
 - [restore-4: a repeat of `accept-loss` on a restored folder skipped the ending's batches](restore-4-a-repeated-accept-loss-skips-the-ending.md)
@@ -603,29 +621,44 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [restore-7: a connector that outlived a lost handover stalled without a word](restore-7-a-connector-outlives-a-lost-handover.md)
 - [restore-8: `audit --handovers` checked nothing if the file was absent](restore-8-an-audit-trusts-an-absent-file.md)
 - [restore-9: the guide destroyed the old link key before the handover was archived](restore-9-the-old-key-goes-too-soon.md)
-- [restore-10 and known-38: a renewed receipt fails again](restore-10-renewal-does-not-last.md)
-- [restore-11: `audit --archive` calls a destroyed archive of version 1 sound](restore-11-empty-archive-called-sound.md)
-- [restore-12: a network of version 2 with a long history cannot be upgraded](restore-12-version-2-disk-full.md)
 - [returns-1: an old loss kept a wiped member from every handover](returns-1-an-old-loss-keeps-handovers-out.md)
 - [returns-2: a second `accept-loss` let an old backup start](returns-2-a-second-acceptance-forgets-the-drop.md)
-- [returns-3: a new folder passes for a backup from before the drop (open)](returns-3-a-new-folder-passes-for-a-backup.md)
+- [returns-3: a new folder passed for a backup from before the drop](returns-3-a-new-folder-passes-for-a-backup.md)
 - [sdks-1: a paid reference was called "expired"](sdks-1-expired-although-paid.md)
 - [sdks-2: a settlement paid a reference again after its outbox was lost](sdks-2-a-settlement-pays-again.md)
 - [sdks-3: a draft left out its payer, who later paid twice](sdks-3-a-draft-for-another-payer.md)
 - [sdks-4: a clock that was ahead blocked a reference for as long](sdks-4-a-wrong-clock-blocks-a-reference.md)
 - [sdks-5: two customers of one provider could not share a reference](sdks-5-customers-of-one-provider.md)
 - [sdks-6: the repeat of one order never paid](sdks-6-a-repeat-never-pays.md)
+- [seams-1: after an accepted loss, the gateway paid what it had rejected](seams-1-a-loss-undoes-the-gateways-rejection.md)
+- [seams-2: another wallet's rejection hid a paid key](seams-2-a-rejection-hides-a-payment.md)
+- [seams-3, repay-5: `pay-file` paid 2,027.00 for `Rent Jan 15, 2027,$950.00 USD`](seams-3-words-around-a-split-amount.md)
+- [seams-4: after an accepted loss, a gateway ignored its rival's announcement](seams-4-undone-debits-end-an-announcement.md)
+- [seams-5: a loss took the ledger's time back, and outboxes trusted an old reading](seams-5-a-loss-takes-the-time-back.md)
+- [seams-6: an undone rejection hid a rival's payment](seams-6-an-undone-rejection-hides-a-payment.md)
+- [seams-7: a veto that a loss had undone was never made again](seams-7-a-loss-undoes-a-veto.md)
+- [seams-8, seams-9: the gateway took every payment for one of its own shapes](seams-9-a-return-goes-to-a-third-bank.md)
+- [second-2: a rebuild from another member's archive was refused after a loss](second-2-another-members-archive-is-refused.md)
+- [second-3: after a second accepted loss, a harmless backup is refused](second-3-a-harmless-backup-is-refused.md)
+- [second-4: an archive from between two losses passes the check for backups](second-4-an-archive-from-between-two-losses.md)
+- [seeds-1: a validator stayed whole while its scrub hung](seeds-1-whole-while-the-scrub-hangs.md)
+- [seeds-2: a refill rested for 20 s after its sources were back](seeds-2-a-refill-rests-beside-idle-peers.md)
+- [seeds-3: an archive was whole again once its first spoiled file was replaced](seeds-3-whole-after-the-first-spoiled-file.md)
 - [Eight other networks crowd out a signer's mark](signer-networks-crowd-out-a-mark.md)
 - [stalls-1: a validator whose write log hung was ready and whole](stalls-1-ready-with-a-hung-log.md)
 - [stalls-2: a validator stayed whole while its check of history hung](stalls-2-whole-while-repair-hangs.md)
 - [stalls-3: a validator was whole before its archive's spoiled chunk was replaced](stalls-3-whole-before-the-archive-is-mended.md)
 - [stalls-4: a validator restarted itself into a replay that could not begin](stalls-4-a-restart-without-opening-balances.md)
-- [stalls-5: payments wait for a replay from pieces (open)](stalls-5-a-replay-from-pieces.md)
+- [stalls-5: payments wait for a replay (a part is open)](stalls-5-a-replay-from-pieces.md)
 - [stalls-6: a damaged spare copy held up the archive for good](stalls-6-a-spare-copy-holds-up-the-archive.md)
 - [starts-1: a rebuild whose archive failed its reads never looked again](starts-1-a-rebuild-never-looks-again.md)
 - [starts-2: a member whose cutter hung was counted in a turn](starts-2-a-hung-cutter-counts-in-a-turn.md)
 - [steps-1: a move took effect on an old declaration](steps-1-a-move-on-an-old-declaration.md)
 - [steps-2: a validator whose disk had long been full got no turn](steps-2-a-full-disk-gets-no-turn.md)
+- [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
+- [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
+- [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)
+- [tellers-15: an answer that was not final had exit code 1](tellers-15-contested-exits-with-1.md)
 - [tellers-2: `pay-file` took a part of a reference for the amount](tellers-2-a-comma-before-the-amount.md)
 - [tellers-3: a horizon hid what `pay-file` had paid from the same folder](tellers-3-a-horizon-hides-pay-file.md)
 - [tellers-4: after a restore, `--from` dropped a watch from before it](tellers-4-from-drops-an-earlier-watch.md)
@@ -634,16 +667,21 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [tellers-7: on SQLite, a backup from before the upgrade stopped a running connector](tellers-7-an-old-backup-on-sqlite.md)
 - [tellers-8: the gateway paid what it had called `AM05`](tellers-8-am05-and-then-paid.md)
 - [tellers-9: an early rejection was paid while its receipt could not be had](tellers-9-no-answer-passes-for-no-rejection.md)
-- [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
-- [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
-- [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)
-- [tellers-15: an answer that was not final had exit code 1](tellers-15-contested-exits-with-1.md)
 - [turns-1: before version 6, an amendment can count on a member that has failed (open)](turns-1-old-declarations-before-version-6.md)
 - [twice-1: a migrated database that was lost skipped the credits from before the upgrade](twice-1-a-lost-database-skips-old-credits.md)
+- [twice-1: a marker that a loss had undone was never made again](twice-1-a-marker-that-a-loss-has-undone.md)
+- [twice-2: untrue words about vetoes](twice-2-untrue-words-about-vetoes.md)
 - [twice-2, tellers-1, tellers-10: the feed named a customer on the wrong credit](twice-2-whose-customer.md)
 - [twice-3: `12,5 zł` and `1,250.00 usd for Q1` still paid 12.00 and 1.00](twice-3-an-amount-before-more-words.md)
+- [twice-3: Python and Java did not sync the name of the handovers' file](twice-3-handovers-that-a-power-cut-takes.md)
+- [twice-4: `verify --received` passed a proof that a loss had undone (open in part)](twice-4-a-proof-that-a-loss-has-undone.md)
 - [twice-4: after an old backup, a running connector paid nothing](twice-4-an-old-backup-stops-payments.md)
+- [unloss-1: a backup that held undone blocks started](unloss-1-a-backup-with-undone-blocks.md)
+- [unloss-2: a signer's damaged record passed for no loss](unloss-2-a-damaged-record-at-the-signer.md)
+- [unloss-3: the member that held the blocks did not vote for their new proof](unloss-3-the-holder-does-not-vote.md)
+- [unloss-4: a backup gave void receipts while its signer was away](unloss-4-void-receipts-while-the-signer-is-away.md)
 - [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
 - [vetoes-2: the connector's migration was quadratic on PostgreSQL](vetoes-2-a-quadratic-migration.md)
+- [vetoes-4: the gateway read the debits for each invalid transaction](vetoes-4-a-reading-for-each-invalid-transaction.md)
 - [waits-1: SIGTERM did not end a validator whose syncs hung](waits-1-sigterm-while-syncs-hang.md)
 - [waits-2: the signer's first address hid the others](waits-2-one-timeout-for-the-signers-addresses.md)

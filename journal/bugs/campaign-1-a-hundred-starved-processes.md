@@ -60,3 +60,8 @@ The failed rounds are [campaign-30](campaign-30-rounds-that-cannot-be-won.md). T
 Its report at 525f7c8 shows next to no idle core from 10 to 53 s but for the outage, so the backlog cannot be worked off until the load ends. We did not repeat it.
 
 At 94aebc34, overload alone left 10.2 s without a receipt, in [one of three runs](../a-billion-on-one-machine.md). The generator was about a whole deadline late. We do not know the cause, and that run has no marked test of its own.
+
+## `handovers-crashes` at 1741fb0c
+
+[Two runs](../../results/faults/100-validators-1741fb0c.md) kept a client waiting for 12.1 and 11.7 s, so that run has a mark too. In the first, no core was idle from the restart at 19 s on, and receipts only trickled until 28 s. We tried no fix.
+F16 also ended 2,588 transfers as busy in the first. Since it starts afresh after 5 s without a receipt, 34 were refused.

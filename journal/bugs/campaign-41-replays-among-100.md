@@ -1,9 +1,31 @@
-# campaign-41: under replays among 100, 2.1% of transfers were not acked
+# campaign-41: under replays among 100, up to 3.6% of transfers were not acked
 
-**Still open.** No fix was tried. The fault campaign found it at b1e7e849: one run at 8,000 transfers a second, on 32 vCPUs that ran nothing else.
+**Still open.** The fault campaign found it at b1e7e849, at 8,000 transfers a second on 32 vCPUs. The limit is 99.9%.
 
-**How it showed.** 274,651 of 280,508 were acked. The mark of campaign-1 allows that run 99%, so this is either a worse case of it or a regression. One run cannot tell which.
+| build, one run each | acked | longest wait of a client | p99 of what was sent from 28 s on, by second |
+|---|--:|--:|--:|
+| b1e7e849 | 97.9% | 9.1 s | |
+| 7c47763a | 99.96% | 6.7 s | 7.9 to 11.7 s |
+| just before b4721a98, with the fix below | 98.7% | 11.2 s | 1.4 to 4.4 s |
+| 1741fb0c | 96.4% | 10.3 s | 6.6 to 11.1 s |
 
-**Cause.** Not traced.
+So the real runs show no gain in acks, and single runs cannot rule out a loss. The last two also have the changes to the pace of known-33. In the last, the generator was up to 2.9 s late.
 
-**Mark.** `replay` with 100 in `scripts/fault-campaign`, down to 97.9%. So the script excuses a run between that and 99%, under this id. It comes from the recorded verdict: the run was not repeated, and there is no smaller test.
+**First cause, mended.** The liars are banned, so they order nothing. Once the SDK had moved its transfers from one, that liar held the fewest, and got the next ones as soon as its ejection ended. Each try costs over 4 s at these intervals.
+F1 now ranks validators by what last became of a transfer that only they had. `f1_once_the_censors_are_known_no_transfer_goes_from_one_to_the_next` had a wait of 12.7 s without it.
+A validator that was blamed falsely now gets transfers only if it is preferred, or others have no room.
+
+**Second cause, by inference.** In the third run, the 33 clients beside a liar each lost over 1%. Most failures came at the deadlines of what was sent from 3 to 7 s. Such a transfer has time for one failover before all crash at 12 s, and a third of those meet another liar. Receipts flow again only at 19 s.
+
+**What lost,** in a model of one client with an outage of 6 s and 30 seeds:
+
+| rule | too late, at 330 a second | at 83 a second |
+|---|--:|--:|
+| before the fix | 1.30% | 0.010% |
+| with the fix | 1.18% | 0.037% |
+| and a repeat with under three timeouts left goes to two | 0.66% | 0.008% |
+| or to three | 0.48% | 0.025% |
+
+We left the copies out: 33 clients would send them at once, just where the machine has no CPU to spare. We also tried trusting probed validators with 1,024 repeats, but the model does not show the loss that this would prevent. A trace of real attempts is the next step.
+
+**Mark.** `replay` with 100 in `scripts/fault-campaign`, down to 97.9% and up to 10 s. We did not widen it, so the last two runs fail the campaign.

@@ -10,3 +10,6 @@
 The read-back also asks for its balances 16 at a time. One by one, each waited for a poll, and a run took 85 s in place of 64.
 
 **Test.** `handovers-crashes` now ends with a verdict. There is no smaller test. A second reader found no limit or question changed.
+
+**What is left.** `flood-within-cap` with 100 was still killed at 1741fb0c, with 78 GB of data: every validator stores the liars' junk (limits-32). It needs a `DATA_DIR` on a disk, or more memory.
+It was also acking only 2,000 to 6,000 of 8,000 a second, although it held at 2545af0. We have not traced that.
