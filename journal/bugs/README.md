@@ -674,7 +674,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [twice-2, tellers-1, tellers-10: the feed named a customer on the wrong credit](twice-2-whose-customer.md)
 - [twice-3: `12,5 zł` and `1,250.00 usd for Q1` still paid 12.00 and 1.00](twice-3-an-amount-before-more-words.md)
 - [twice-3: Python and Java did not sync the name of the handovers' file](twice-3-handovers-that-a-power-cut-takes.md)
-- [twice-4: `verify --received` passed a proof that a loss had undone (open in part)](twice-4-a-proof-that-a-loss-has-undone.md)
+- [twice-4: `verify --received` passed a proof that a loss had undone](twice-4-a-proof-that-a-loss-has-undone.md)
 - [twice-4: after an old backup, a running connector paid nothing](twice-4-an-old-backup-stops-payments.md)
 - [unloss-1: a backup that held undone blocks started](unloss-1-a-backup-with-undone-blocks.md)
 - [unloss-2: a signer's damaged record passed for no loss](unloss-2-a-damaged-record-at-the-signer.md)

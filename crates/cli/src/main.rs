@@ -73,7 +73,7 @@ enum Command {
     Statement(account::Statement),
     /// Show how much of a currency is in circulation. It takes its issuer's or a member's pass.
     Supply(proof::Supply),
-    /// Check the proof of a statement, a balance or a supply against genesis, without any network.
+    /// Check the proof of a statement, a balance or a supply against genesis. Only --received needs the network.
     Verify(proof::Verify),
     /// Show a wallet's movements as they happen, until Ctrl-C.
     Follow(account::Follow),
@@ -143,7 +143,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::HoldStatus(command) => block_on(command.run(output)),
         Command::Balance(command) => block_on(command.run(output)),
         Command::Supply(command) => block_on(command.run(output)),
-        Command::Verify(command) => command.run(output),
+        Command::Verify(command) => block_on(command.run(output)),
         Command::Follow(command) => block_on(command.run(output)),
         Command::Statement(command) => block_on(command.run(output)),
         Command::PayFile(command) => command.run(output),

@@ -170,6 +170,31 @@ impl Proof {
         }
     }
 
+    /// The blocks that it rests on, for [`Client::has_blocks`]. No signature shows whether an accepted loss
+    /// has undone one since.
+    pub fn blocks(&self) -> Vec<(Height, Timestamp)> {
+        let block = |it: &Balance| (it.height, it.timestamp);
+        let (mut all, movements) = match &self.0 {
+            Claim::Balance { balance, settings, movements } => {
+                let it = &settings.statement;
+                (vec![block(&balance.statement), (it.height, it.timestamp)], movements.as_ref())
+            }
+            Claim::Statement { closing, movements, .. } => {
+                (vec![block(&closing.statement)], Some(movements))
+            }
+            Claim::Supply { closing, movements } => {
+                (vec![block(&closing.statement.0)], movements.as_ref())
+            }
+        };
+        if let Some(Movements { opening, records, .. }) = movements {
+            all.extend(opening.iter().map(|it| block(&it.statement)));
+            let results = records.iter().map(|it| it.receipt.results.statement.results);
+            all.extend(results.map(|it| (it.height, it.timestamp)));
+        }
+        all.dedup();
+        all
+    }
+
     /// Checks it against these handovers. It asks no validator.
     pub fn verify(self, epochs: &Epochs) -> Result<Proven, ProofError> {
         match self.0 {

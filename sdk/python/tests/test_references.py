@@ -675,9 +675,7 @@ def test_nor_if_an_amendment_has_ended_that_epoch(start_in_version_5):
     def raise_version(localnet):
         amend(localnet, "raise", "--raise-version", "6")
 
-    code = verify_an_undone_proof(start_in_version_5, raise_version)
-    with expect_failure("twice-4", "it verifies"):
-        assert code != 0, "it verifies"
+    assert verify_an_undone_proof(start_in_version_5, raise_version) == 1
 
 
 def test_a_reading_that_was_ahead_of_our_clock_ages(localnet, monkeypatch):

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -12,7 +12,7 @@ use tidewater_client::{
 use tidewater_protocol::{Committee, Currency, Epochs, ReceiptError, Timestamp};
 
 use super::account;
-use crate::connection::{Chain, Connection};
+use crate::connection::Connection;
 use crate::output::{Ending, Output};
 use crate::{dates, describe, files};
 
@@ -83,19 +83,19 @@ pub struct Verify {
     /// Print a statement as CSV.
     #[arg(long)]
     csv: bool,
-    /// When you got the file, by your own records. Signers that retired after that still count.
-    /// A day without a time means its end.
+    /// When you got the file, by your own records. Signers that retired after that still count, if
+    /// the validators confirm that no accepted loss has undone it. A day without a time means its end.
     #[arg(long, value_name = "DATE", value_parser = dates::parse_latest)]
     received: Option<Timestamp>,
     #[command(flatten)]
-    chain: Chain,
+    connection: Connection,
 }
 
 impl Verify {
     /// The handovers that this machine has kept come first. The file's own can only add later ones.
-    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        self.chain.check_exists()?;
-        let mut epochs = self.chain.open()?.1.epochs();
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        self.connection.chain.check_exists()?;
+        let mut epochs = self.connection.chain.open()?.1.epochs();
         let what = "a proof (for a receipt, use `tidewater receipt verify`)";
         let Saved { proof, chain } = files::read_json(&self.file, what)?;
         let forged = |why: String| {
@@ -106,16 +106,12 @@ impl Verify {
             return forged(format!("one of its handovers is false: {why}"));
         }
         ensure!(
-            proof.epoch() <= epochs.newest().epoch() && self.chain.trust().is_met_by(&epochs),
+            proof.epoch() <= epochs.newest().epoch()
+                && self.connection.chain.trust().is_met_by(&epochs),
             "cannot verify it: the handovers up to its epoch, or up to the trusted one, are missing; \
              `tidewater status` fetches them"
         );
-        // A handover that changes nothing follows an accepted loss, which may have undone what was signed.
-        let signers = epochs.committee(proof.epoch());
-        let next = epochs.handovers_after(proof.epoch()).first().map(|it| &it.statement);
-        let end = next
-            .filter(|next| signers.is_some_and(|it| *it.configuration() != next.configuration))
-            .map(|it| it.last.date());
+        let end = epochs.handovers_after(proof.epoch()).first().map(|it| it.statement.last.date());
         // All known handovers must have their say, since only they show where its epoch ended.
         let mut verdict = proof.clone().verify(&epochs);
         let has_retired =
@@ -123,17 +119,36 @@ impl Verify {
         if has_retired && self.received.zip(end).is_some_and(|(received, end)| received <= end) {
             let then = SavedHandovers::up_to(&epochs, proof.epoch());
             epochs = Epochs::assume(epochs.first().clone(), then.handovers);
-            verdict = proof.verify(&epochs);
+            verdict = proof.clone().verify(&epochs);
+            if verdict.is_ok() {
+                self.check_in_log(&proof).await?;
+            }
         }
         match verdict {
             Ok(proven) => show(proven, self.csv, epochs.newest(), output),
             Err(ProofError::Receipt(ReceiptError::NeedsRenewal(epoch))) => bail!(
                 "cannot verify it: it is signed in epoch {epoch}, which has ended, and retired keys \
-                 can sign anything; if you had the file before that, and no loss was accepted, give \
-                 --received, or else ask for a new proof of the same dates"
+                 can sign anything; if you had the file before that, give --received, or else ask for \
+                 a new proof of the same dates"
             ),
             Err(why) => forged(why.to_string()),
         }
+    }
+
+    /// A handover does not say whether the members have accepted a loss in the epoch that it ends.
+    async fn check_in_log(&self, proof: &Proof) -> anyhow::Result<()> {
+        let asking =
+            async { anyhow::Ok(self.connection.client().await?.has_blocks(proof.blocks()).await?) };
+        let is_in_log = asking.await.context(
+            "cannot verify it: its signatures are true, but only the validators can tell whether the \
+             log still has its blocks",
+        )?;
+        ensure!(
+            is_in_log,
+            "it is void: the log lacks a block that it rests on, as after the members have accepted a \
+             loss; ask for a new proof of the same dates"
+        );
+        Ok(())
     }
 }
 

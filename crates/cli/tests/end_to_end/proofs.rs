@@ -149,6 +149,37 @@ fn a_proof_outlasts_its_signers_only_if_it_was_received_before_they_retired() {
 }
 
 #[test]
+fn a_kept_proof_counts_only_if_the_log_still_has_each_of_its_blocks() {
+    let folder = Folder::new();
+    let (network, go_back) = crate::feed::network_that_can_go_back(&folder);
+    let prove = |name: &str| {
+        folder
+            .run(&format!("--json send --from {ALICE} --to {BOB} --amount 1 --memo {name}"))
+            .json(0);
+        folder.run(&format!("--json statement {BOB} --proof {name}")).json(0)
+    };
+    let undone = prove("undone");
+    let network = go_back(network);
+    let height = || folder.run(&format!("--json statement {BOB}")).json(0)["height"].as_u64();
+    crate::harness::eventually("the log is as long again", || height() > undone["height"].as_u64());
+    let sound = prove("sound");
+    let read = |name| serde_json::from_str::<Value>(&folder.read(name)).unwrap();
+    let mut mixed = read("sound");
+    mixed["movements"] = read("undone")["movements"].take();
+    folder.write("mixed", mixed.to_string());
+    crate::withdrawals::amend(&folder, "change", "--set max_deadline_ahead_ms=50000");
+    assert_eq!(folder.run("governance wait change").code, 0);
+    let received = sound["until"].as_str().unwrap();
+    let verify = |name| folder.run(&format!("--json verify {name} --received {received}"));
+    for name in ["undone", "mixed"] {
+        verify(name).assert_fails_with("accepted a loss");
+    }
+    assert_eq!(verify("sound").json(0), sound);
+    drop(network);
+    verify("undone").assert_fails_with("only the validators");
+}
+
+#[test]
 fn retired_keys_prove_nothing_of_the_time_after_their_epoch() {
     let folder = Folder::new();
     let (network, go_back) = crate::feed::network_that_can_go_back(&folder);

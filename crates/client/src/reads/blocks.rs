@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{Balance, Height, Timestamp, WalletId};
 use tidewater_rpc::BalanceQuery;
 
@@ -12,16 +13,26 @@ use super::accounts::confirm_balance;
 use crate::roster::Roster;
 use crate::{Client, ReadError};
 
+/// So many blocks are asked about at once, within a stranger's limits.
+const AT_ONCE: usize = 8;
+
 impl Client {
     /// Whether the log has a block of this height and timestamp, by the signatures of f+1 validators.
     /// If not, whatever was learned from that block must be learned anew.
     pub async fn has_block(&self, height: Height, timestamp: Timestamp) -> Result<bool, ReadError> {
-        let any = self.network().committee().currencies().first().map(|it| it.currency);
-        let present = self.confirmed_balance(WalletId::NOBODY, any.ok_or(ReadError::Unconfirmed)?);
-        self.leads_to((height, timestamp), present.await?.statement).await
+        self.has_blocks(vec![(height, timestamp)]).await
     }
 
-    /// The same, given any balance or count that has just been confirmed.
+    /// Whether it has all of these.
+    pub async fn has_blocks(&self, all: Vec<(Height, Timestamp)>) -> Result<bool, ReadError> {
+        let any = self.network().committee().currencies().first().map(|it| it.currency);
+        let present = self.confirmed_balance(WalletId::NOBODY, any.ok_or(ReadError::Unconfirmed)?);
+        let present = present.await?.statement;
+        let answers = stream::iter(all).map(|block| self.leads_to(block, present));
+        answers.buffer_unordered(AT_ONCE).try_all(std::future::ready).await
+    }
+
+    /// The same for one, given any balance or count that has just been confirmed.
     pub(crate) async fn leads_to(
         &self,
         (height, timestamp): (Height, Timestamp),
