@@ -31,7 +31,7 @@ Beside a number up to 31, months of which one abbreviates the other, as `VII` an
 
 **Cost.** `BONUS-2027` after `2027-01` needs `--new=CODE` if it has the same amount. More earlier payments are fetched for the check: a second payroll of 50,000 rows took 7.0 to 8.7 s, where it took 6.2 to 7.3 s.
 
-**Still open,** always with a month in ASCII letters of none of the 40 listed languages:
+**Still open,** always with a month in ASCII letters of none of the 40 listed languages, or with a weekday and no space. `Mon-01-Feb` has the shape of `SAL-JAN-7`, and `Sal` is Tuesday in Turkish.
 
 | case | why no rule on texts can close it |
 |---|---|

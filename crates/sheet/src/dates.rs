@@ -3,6 +3,9 @@
 //! It needs no list of months. A format only adds or drops parts of a date: its day, month, year, century,
 //! weekday or time. So the numbers of the one are among those of the other. That fits many references which
 //! are no dates, such as `BONUS-2027` and `2027-02`, so it is asked only of payments with the same amount.
+//!
+//! A month may be a number in a plain date and a word in a label. So beside a plain date, a label with two
+//! words counts whatever its numbers are. Those with one word are for `months`.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
@@ -22,7 +25,11 @@ type Key = (Vec<u32>, bool, bool);
 
 /// References, among which one can be found that could be the same date as another.
 #[derive(Default)]
-pub struct AnyDates<'a>(HashMap<Key, Vec<&'a str>>);
+pub struct AnyDates<'a> {
+    by_numbers: HashMap<Key, Vec<&'a str>>,
+    /// One reference for each choice of whether it is a label, and whether it has two words.
+    by_kind: HashMap<(bool, bool), &'a str>,
+}
 
 /// The forms of labels that have come with a number which no date has, as `INV-500` has.
 #[derive(Default)]
@@ -41,36 +48,41 @@ impl<'a> AnyDates<'a> {
     /// Adds one.
     pub fn insert(&mut self, text: &'a str) {
         let Some(date) = Date::of(text) else { return };
+        self.by_kind.insert((date.is_label, date.is_wordy), text);
         for part in date.parts() {
             let is_all = part == date.numbers;
-            self.0.entry((part, is_all, date.is_label)).or_default().push(text);
+            self.by_numbers.entry((part, is_all, date.is_label)).or_default().push(text);
         }
     }
 
     /// It holds wherever [`Self::like`] finds one, whichever of the two was paid first.
     pub fn may_have(&self, text: &str) -> bool {
-        Date::of(text).is_some_and(|it| self.with_numbers_of(&it).next().is_some())
+        Date::of(text).is_some_and(|it| self.candidates(&it).next().is_some())
     }
 
     /// A paid one that could be the same date as this unpaid one.
     pub fn like(&self, unpaid: &str, counters: &Counters) -> Option<&'a str> {
         let date = Date::of(unpaid)?;
-        self.with_numbers_of(&date).find(|paid| {
+        self.candidates(&date).find(|paid| {
             let other = Date::of(paid).expect("it was inserted");
             !(date.is_label && other.is_label)
                 || ((date.is_part_of(&other) || other.is_part_of(&date))
-                    && !(date.lacks_a_day || other.lacks_a_day)
+                    && !((date.lacks_a_day || other.lacks_a_day)
+                        && date.replaces_a_word_of(&other))
                     && !(date.is_wordy && (is_item_of(paid, unpaid) || is_item_of(unpaid, paid)))
                     && !is_next(paid, unpaid, counters))
         })
     }
 
-    fn with_numbers_of(&self, date: &Date) -> impl Iterator<Item = &'a str> {
+    fn candidates(&self, date: &Date) -> impl Iterator<Item = &'a str> {
         let keys = date.parts().into_iter().map(|it| (it, true));
         let keys = keys.chain([(date.numbers.clone(), false)]).flat_map(|(numbers, is_all)| {
             [true, false].map(|is_label| (numbers.clone(), is_all, is_label))
         });
-        keys.filter(|it| it.2 || date.is_label).filter_map(|it| self.0.get(&it)).flatten().copied()
+        let nested =
+            keys.filter(|it| it.2 || date.is_label).filter_map(|it| self.by_numbers.get(&it));
+        let opposite = self.by_kind.get(&(!date.is_label, !date.is_wordy));
+        nested.flatten().chain(opposite.filter(|_| date.is_label == date.is_wordy)).copied()
     }
 }
 
@@ -79,7 +91,7 @@ struct Date {
     is_label: bool,
     /// It has two words, which in a date are a month and a weekday.
     is_wordy: bool,
-    /// As `Salary Feb 2027` does. Only beside a plain date is it taken for one.
+    /// As `Salary Feb 2027` does. As a date, its month would have two words.
     lacks_a_day: bool,
     words: Vec<String>,
     /// In ascending order.
@@ -120,6 +132,11 @@ impl Date {
         self.numbers.iter().fold(vec![Vec::new()], |parts, &number| {
             parts.into_iter().flat_map(|it| [[&it[..], &[number]].concat(), it]).collect()
         })
+    }
+
+    /// As `Pensja VIII` does of `Pensja VII`.
+    fn replaces_a_word_of(&self, other: &Self) -> bool {
+        self.words.len() == other.words.len() && self.words != other.words
     }
 
     /// Whether the other has each of its words, perhaps abbreviated. No date has a letter more, as `INV-7A` has.
@@ -193,6 +210,22 @@ mod tests {
             2027-01-15 10:30 > Paraire, 15 Kohitatea 2027 10:30:00 AM|\
             Friday, January 15, 2027 > Paraire, 15 Kohitatea 2027|\
             Par 15 Kohi 27 > Paraire, 15 Kohitatea 2027|15-Kht > 15 Kohitatea 2027";
+        changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [true; 2], "{it}"));
+    }
+
+    #[test]
+    fn a_date_with_two_words_is_noticed_whatever_numbers_it_shows() {
+        let changes = "2027-02 > Mon-01-Feb-2027|2027-03 > Monday-1-March-2027|2-15 > Mon-15-Feb-2027|\
+            2027-05 > Rahoroi, 1 Haratua 2027|Fri-15-Jan-2027 > 2027-01|Fri-15-Jan-2027 > 1/15|\
+            2027-02 > Mon-01-Feb|Feb-27 > Mon-01-Feb|2-15 > Hui-tanguru 2027";
+        changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [true; 2], "{it}"));
+    }
+
+    #[test]
+    fn a_month_may_have_two_words() {
+        let changes = "Hui-tanguru 2027 > Hui-27|Hui-tanguru 2027 > Hui-tanguru-27|\
+            Bisha Koobaad 2027 > Bisha Koobaad-27|Bisha Koobaad 2027 > Kob-27|\
+            Hui-tanguru 2027 > Rahina, 1 Hui-tanguru 2027";
         changes.split('|').for_each(|it| assert_eq!(could_be_one(it), [true; 2], "{it}"));
     }
 
