@@ -12,5 +12,4 @@
 
 **Cost.** A migration makes each database read its wallets' debits once more. A running connector keeps 33 bytes for each rejection that it has read.
 
-**Still open (repay-9).** A transfer that no outbox has made counts less than a rejection, also than another wallet's. It may be a fee under the same reference, and then to count it first would call a rejected payment applied.
-The ledger does not tell the two apart. An answer that names both has not been tried. `nor_one_that_no_outbox_has_made` is marked.
+That left a transfer which no outbox has made: see [repay-9](repay-9-a-rejection-hides-a-plain-payment.md).

@@ -102,6 +102,25 @@ async fn paid_among(
 ) -> sqlx::Result<HashMap<Reference, TransferId>> {
     let select =
         "SELECT reference, id FROM other_debits WHERE reference IN (ROWS) GROUP BY reference";
+    ids_among(reader, select, all).await
+}
+
+/// For each reference, the first debit that no outbox has made.
+pub(crate) async fn find_plain(
+    store: Store,
+    all: Vec<Reference>,
+) -> sqlx::Result<Vec<Option<TransferId>>> {
+    let select = "SELECT reference, plain_id FROM other_debits \
+        WHERE reference IN (ROWS) AND plain_id IS NOT NULL GROUP BY reference";
+    let found = ids_among(&mut *store.readers.acquire().await?, select, &all).await?;
+    Ok(all.iter().map(|it| found.get(it).copied()).collect())
+}
+
+async fn ids_among(
+    reader: &mut AnyConnection,
+    select: &'static str,
+    all: &[Reference],
+) -> sqlx::Result<HashMap<Reference, TransferId>> {
     let rows = for_rows(reader, select, all, 1, |to, it| to.bind(it.0.to_vec())).await?;
     rows.iter().map(|it| Ok((Reference(bytes_in(it, 0)?), TransferId(bytes_in(it, 1)?)))).collect()
 }
@@ -173,14 +192,25 @@ pub(crate) async fn add(
     }
     let update = "UPDATE cursors SET height = $3, debit_count = $4, entry = $5 WHERE wallet = $1 AND currency = $2";
     put(update, stretch.end).execute(&mut *change).in_time().await?;
-    let mut debits = Vec::from_iter(stretch.debits.iter().map(|it| (it.0, it.1, rank(it.1))));
+    let mut debits = Vec::from_iter(stretch.debits.iter().map(|&(reference, id)| {
+        let rank = rank(id);
+        (reference, id, rank, (rank == Rank::Plain as i64).then_some(id))
+    }));
     // In one order for all copies, or two could wait for each other.
     debits.sort_by_key(|it| (it.0.0, -it.2));
-    debits.dedup_by_key(|it| it.0);
-    let insert = "INSERT INTO other_debits VALUES ROWS ON CONFLICT (reference) \
-        DO UPDATE SET id = excluded.id, claims = excluded.claims WHERE excluded.claims > other_debits.claims";
-    for_rows(&mut change, insert, &debits, 3, |to, it| {
-        to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec()).bind(it.2)
+    debits.dedup_by(|lower, kept| {
+        if lower.0 == kept.0 {
+            kept.3 = kept.3.or(lower.3);
+        }
+        lower.0 == kept.0
+    });
+    let insert = "INSERT INTO other_debits AS kept VALUES ROWS ON CONFLICT (reference) DO UPDATE SET \
+        id = CASE WHEN excluded.claims > kept.claims THEN excluded.id ELSE kept.id END, \
+        claims = CASE WHEN excluded.claims > kept.claims THEN excluded.claims ELSE kept.claims END, \
+        plain_id = COALESCE(kept.plain_id, excluded.plain_id) \
+        WHERE excluded.claims > kept.claims OR (kept.plain_id IS NULL AND excluded.plain_id IS NOT NULL)";
+    for_rows(&mut change, insert, &debits, 4, |to, it| {
+        to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec()).bind(it.2).bind(it.3.map(|id| id.0.to_vec()))
     })
     .await?;
     change.commit().in_time().await

@@ -10,7 +10,7 @@ use tidewater_client::{
     Client, Cursors, Filed, Outbox, OutboxError, OutboxStorage, Stretch, hold_life,
 };
 use tidewater_protocol::{
-    Order, Outcome, Position, Receipt, Reference, Timestamp, Transfer, TransferId, WalletId,
+    Leg, Order, Outcome, Position, Receipt, Reference, Timestamp, Transfer, TransferId, WalletId,
 };
 
 use crate::database::{InTime, for_rows};
@@ -34,6 +34,8 @@ pub(crate) struct Applied {
     pub outcome: Outcome,
     pub position: Position,
     pub date: Timestamp,
+    /// If it has paid nobody: a payment under its reference that no outbox has made. That may be a fee.
+    pub plain: Option<Box<Applied>>,
 }
 
 impl Applied {
@@ -43,16 +45,27 @@ impl Applied {
             outcome: receipt.entry().outcome,
             position: receipt.entry().position,
             date: receipt.results.statement.date(),
+            plain: None,
         }
     }
 
     /// What an order with its reference is told.
     pub fn answer(&self, order: &Order) -> Payment {
+        if let Some(plain) = self.plain.as_ref().filter(|it| it.pays_a_leg_of(order)) {
+            return plain.answer(order);
+        }
         let is_repeat = order.unsigned().is_ok_and(|it| Outbox::is_repeat(&self.transfer, &it));
         match is_repeat && hold_life::is_repeat(order, &self.transfer) {
             true => Payment::settled(self),
             false => Payment::conflict(self, OutboxError::ReferenceInUse(self.transfer.id())),
         }
+    }
+
+    /// Whether one of the order's payees has got its amount, from whichever wallet.
+    fn pays_a_leg_of(&self, order: &Order) -> bool {
+        let credit = |it: Leg| (it.to, it.currency, it.amount);
+        let wanted = Vec::from_iter(order.action.legs().into_iter().map(credit));
+        self.transfer.legs().any(|paid| wanted.contains(&credit(paid)))
     }
 }
 
@@ -66,6 +79,7 @@ pub(crate) struct Orders {
     finding: Grouped<Name, Option<Applied>>,
     noting: Grouped<Option<Note>, ()>,
     debits: Grouped<(WalletId, Reference), Found>,
+    plain_debits: Grouped<Reference, Option<TransferId>>,
 }
 
 impl Store {
@@ -77,7 +91,7 @@ impl Store {
 
 impl Orders {
     pub fn new(store: Store, wallets: HashSet<WalletId>) -> Self {
-        let [filer, finder, noter, reader] = [(); 4].map(|()| store.clone());
+        let [filer, finder, noter, reader, plain_reader] = [(); 5].map(|()| store.clone());
         Self {
             store,
             wallets: wallets.into(),
@@ -86,6 +100,7 @@ impl Orders {
             finding: Grouped::new(move |names| find_applied(finder.clone(), names)),
             noting: Grouped::new(move |rows| note_applied(noter.clone(), rows)),
             debits: Grouped::new(move |all| debits::find(reader.clone(), all)),
+            plain_debits: Grouped::new(move |all| debits::find_plain(plain_reader.clone(), all)),
         }
     }
 
@@ -103,6 +118,14 @@ impl Orders {
 
     pub async fn applied(&self, reference: Reference) -> Result<Option<Applied>, OutboxError> {
         self.finding.ask(reference.0.into()).await
+    }
+
+    /// The first stored debit under this reference that no outbox has made.
+    pub async fn plain_debit(
+        &self,
+        reference: Reference,
+    ) -> Result<Option<TransferId>, OutboxError> {
+        self.plain_debits.ask(reference).await
     }
 
     /// It does not wait for the disk: a note that is lost costs only a question to the validators.
@@ -258,7 +281,13 @@ async fn find_applied(store: Store, names: Vec<Name>) -> sqlx::Result<Vec<Option
         let (position, date) = (Position(number(2)?), Timestamp(number(3)?));
         found.insert(
             row.try_get(0)?,
-            Applied { transfer: transfer_in(&row)?, outcome: Outcome::Applied, position, date },
+            Applied {
+                transfer: transfer_in(&row)?,
+                outcome: Outcome::Applied,
+                position,
+                date,
+                plain: None,
+            },
         );
     }
     Ok(names.iter().map(|name| found.get(name).cloned()).collect())

@@ -9,7 +9,7 @@ use tidewater_protocol::{Action, Outcome, Reference, Transfer, TransferId};
 use tokio::sync::Semaphore;
 
 use crate::orders::Applied;
-use crate::payment::Denial;
+use crate::payment::{Denial, gateway_code};
 use crate::{Instruction, Payer, Payment};
 
 /// The most instructions that are reviewed at once. They share the database's statements.
@@ -36,7 +36,7 @@ impl Payer {
                 let is_final = is_early || self.client.uses_up_reference(&transfer, &receipt);
                 let settled = Applied::new(transfer, &receipt);
                 match Denial::of(&settled, is_final) {
-                    None => return Ok(Ok(self.describe(&settled))),
+                    None => return Ok(Ok(self.describe(&self.with_plain(settled).await?))),
                     denial => denial,
                 }
             }
@@ -111,6 +111,7 @@ impl Payer {
 
     /// Readies a debit for a caller. A rejection is filed first, and a veto gives way to what it stands for.
     pub(crate) async fn tell(&self, debit: Applied) -> Result<Applied, OutboxError> {
+        let debit = self.with_plain(debit).await?;
         if debit.outcome == Outcome::Applied {
             return Ok(debit);
         }
@@ -125,13 +126,25 @@ impl Payer {
         Ok(debit)
     }
 
+    /// Adds the payment that a rejection would hide. That is not noted, or it would count for any contents.
+    async fn with_plain(&self, mut debit: Applied) -> Result<Applied, OutboxError> {
+        if (debit.outcome != Outcome::Applied || gateway_code(&debit.transfer).is_some())
+            && let Some(id) = self.orders.plain_debit(debit.transfer.reference()).await?
+        {
+            let plain = Box::pin(self.look_up(id)).await?.ok_or(ReadError::Unconfirmed)?;
+            debit.plain = Some(plain.into());
+        }
+        Ok(debit)
+    }
+
     /// The order that the database calls applied, if the log still has it.
     pub(crate) async fn recall(
         &self,
         reference: Reference,
     ) -> Result<Option<Applied>, OutboxError> {
-        match self.orders.applied(reference).await? {
-            Some(it) => self.look_up(it.transfer.id()).await,
+        let Some(noted) = self.orders.applied(reference).await? else { return Ok(None) };
+        match self.look_up(noted.transfer.id()).await? {
+            Some(it) => self.with_plain(it).await.map(Some),
             None => Ok(None),
         }
     }
@@ -172,6 +185,13 @@ impl Payer {
         if !self.is_ours(&it.transfer) {
             let why = "another wallet has used this key through the same database";
             return Payment::conflict(it, why);
+        }
+        if let Some(plain) = &it.plain {
+            let [rejected, paid] = [it, plain].map(|it| it.transfer.id());
+            let why = format!(
+                "under this key, transfer {rejected} was rejected, and {paid} has paid without an outbox"
+            );
+            return Payment::conflict(plain, why);
         }
         Payment::vetoed(it).unwrap_or_else(|| Payment::settled(it))
     }

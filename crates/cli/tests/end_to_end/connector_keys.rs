@@ -8,6 +8,7 @@ use tidewater_protocol::{Currency, Reference, TransferId};
 use crate::connector::Connector;
 use crate::harness::{ALICE, BOB, Folder, eventually, signal};
 use crate::pay_file::balance;
+use crate::postgres::Postgres;
 
 /// Key files of funded wallets, in the order of their ids.
 fn wallets<const COUNT: usize>(folder: &Folder) -> [String; COUNT] {
@@ -385,21 +386,74 @@ fn another_wallets_rejection_hides_no_payment() {
     }
 }
 
+/// Pays 1.00 without an outbox.
+fn pay_plainly(folder: &Folder, from: &str, to: &str, key: &str) -> TransferId {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = folder.client();
+        let mut order = client.order(folder.wallet(to).id(), Currency::USD, 100).await;
+        order.reference = Reference::from_text(key).unwrap();
+        client.submit(folder.wallet(from).sign(&order).unwrap()).await.unwrap().entry().id
+    })
+}
+
 #[test]
 fn nor_one_that_no_outbox_has_made() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = folder.client();
-        let mut order = client.order(folder.wallet(BOB).id(), Currency::USD, 100).await;
-        order.reference = Reference::from_text("KEY").unwrap();
-        client.submit(folder.wallet(ALICE).sign(&order).unwrap()).await.unwrap();
-    });
+    pay_plainly(&folder, ALICE, BOB, "KEY");
     folder
         .run(&format!("--json send --from {BOB} --to {BOB} --amount 9000000 --reference KEY"))
         .json(3);
     let found = start(&folder, &[ALICE, BOB], "").call("payments?reference=KEY", None).1;
-    tidewater_testkit::expect_failure("repay-9", "rejected", || {
-        assert_ne!(found["status"], "rejected")
+    assert_eq!(found["status"], "conflict");
+}
+
+#[test]
+fn beside_such_a_payment_an_order_is_answered_by_its_contents() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    // All that it has is its reserve.
+    let [poor] = &empty_wallets(&folder);
+    crate::feed::pay(&folder, poor, "1");
+    let mut paid = vec![("BEFORE", pay_plainly(&folder, ALICE, BOB, "BEFORE"))];
+    for key in ["BEFORE", "AFTER", "FEE", "ALONE"] {
+        let send = format!("--json send --from {poor} --to {BOB} --amount 1 --reference {key}");
+        folder.run(&send).json(3);
+    }
+    let options = format!("--key {ALICE} --key {poor} --group-key {BOB} --database");
+    let copy_on = |database: &str| Connector::start(&folder, &format!("{options} {database}"));
+    let find = |copy: &Connector, key| copy.call(&format!("payments?reference={key}"), None).1;
+    let early = [&*postgres.url, "sqlite:early?mode=rwc"].map(copy_on);
+    early.iter().for_each(|it| assert_eq!(find(it, "AFTER")["status"], "rejected"));
+    paid.push(("AFTER", pay_plainly(&folder, ALICE, BOB, "AFTER")));
+    pay_plainly(&folder, ALICE, "localnet/wallets/carol.key", "FEE");
+    let before = balance(&folder);
+    for copy in early.into_iter().chain([copy_on("sqlite:late?mode=rwc")]) {
+        for &(key, id) in &paid {
+            let found = find(&copy, key);
+            assert_eq!((&found["status"], &found["id"]), (&json!("conflict"), &json!(id)));
+            let repeat = copy.order("payments", key, payment(&folder, ALICE)).1;
+            assert_eq!((&repeat["status"], &repeat["id"]), (&json!("applied"), &json!(id)));
+            assert_eq!(copy.order("payments", key, payment(&folder, poor)).0, 409);
+        }
+        for key in ["FEE", "ALONE"] {
+            assert_eq!(copy.order("payments", key, payment(&folder, poor)).1["status"], "rejected");
+        }
+        assert_eq!(find(&copy, "ALONE")["status"], "rejected");
+    }
+    assert_eq!(balance(&folder), before);
+}
+
+#[test]
+fn a_failed_signer_stops_no_other_wallet_before_they_are_linked() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [other] = &wallets(&folder);
+    outside_key(&folder, "test -e down && exit 1");
+    let copy = start(&folder, &["slow.key", other], &format!("--group-key {BOB}"));
+    folder.write("down", "");
+    let (status, answer) = copy.order("payments", "KEY", payment(&folder, other));
+    tidewater_testkit::expect_failure("repay-4", "the signer of the key", || {
+        assert!(status == 200, "it answers {status}: {answer}")
     });
 }
