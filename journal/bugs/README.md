@@ -400,6 +400,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-40: in a partition among 100, a client waited over 10 s](campaign-40-a-wait-in-a-partition.md)
 - [campaign-41: under replays among 100, up to 3.6% of transfers were not acked](campaign-41-replays-among-100.md)
 - [campaign-42: the campaign with 100 validators filled the machine's memory](campaign-42-the-campaign-filled-the-memory.md)
+- [cashier-1: an open quote made `pay-file` pay one row's sum to the next row's payee](cashier-1-an-open-quote-joins-two-rows.md)
+- [cashier-2: `pay-file` paid 4,712.00 for `Rechnung 4711; 4712;950,00`](cashier-2-a-semicolon-in-a-text.md)
 - [connect-1: a date in another order was paid twice](connect-1-a-date-in-another-order.md)
 - [connect-2: during a restore, webhooks and readers jumped over the backup's movements](connect-2-restore-skips-movements.md)
 - [connect-3: 1.00 was paid for 1,250.00](connect-3-a-split-amount.md)

@@ -84,9 +84,11 @@ impl Layout {
         let (mut amounts, mut lines) = (Amounts::new(self.decimal), HashMap::new());
         for (line, cells, typed) in records(&text, header.separator) {
             if line > first {
-                let row = (header.check_commas(&cells, typed)).and_then(|()| {
-                    self.row(line, &header, &cells, &mut amounts, (from, committee))
-                });
+                let row = (header.check_quotes(&cells, typed))
+                    .and_then(|()| header.check_commas(&cells, typed))
+                    .and_then(|()| {
+                        self.row(line, &header, &cells, &mut amounts, (from, committee))
+                    });
                 match row {
                     Ok(row) => match lines.insert(row.instruction.reference, line) {
                         Some(other) => {
@@ -183,7 +185,20 @@ impl Header {
         places[..3].iter().all(Option::is_some).then_some(Self { separator, names, places })
     }
 
-    /// A comma in a cell, typed without quotes, makes two cells of it. A row may leave out its last
+    /// A quote that is not closed makes one row of several lines, each of which has its own payee.
+    fn check_quotes(&self, cells: &StringRecord, typed: &str) -> anyhow::Result<()> {
+        let is_payee = |text: &str| text.trim().parse::<Payee>().is_ok();
+        let has_payee = |text: &str| text.split([self.separator as char, '"', '\n']).any(is_payee);
+        ensure!(
+            !typed.trim().contains('\n')
+                || typed.lines().filter(|it| has_payee(it)).count() <= 1
+                || cells.iter().all(|it| is_payee(it) || !has_payee(it)),
+            "a quote that is not closed hides the next row"
+        );
+        Ok(())
+    }
+
+    /// A separator in a cell, typed without quotes, makes two cells of it. A row may leave out its last
     /// cells, so its length proves nothing. Fails if it also has an amount with two such cells joined.
     fn check_commas(&self, cells: &StringRecord, typed: &str) -> anyhow::Result<()> {
         let [Some(to), Some(place), Some(reference), currency, _] = self.places else {
@@ -191,11 +206,12 @@ impl Header {
         };
         let cell = |place: usize| cells.get(place).unwrap_or_default();
         let (amount, next) = (cell(place), cell(place + 1));
+        let separator = self.separator as char;
+        let touch = |one, other| separator == ',' && typed.contains(&format!("{one},{other}"));
         // Whether the row is sound if this cell has swallowed so many commas.
         let can_shift = |first: usize, commas: usize| {
             let moved = |it: usize| cell(if it > first { it + commas } else { it });
-            self.separator == b','
-                && moved(to).parse::<Payee>().is_ok()
+            moved(to).parse::<Payee>().is_ok()
                 && !moved(reference).is_empty()
                 && currency.is_none_or(|it| moved(it).to_uppercase().parse::<Currency>().is_ok())
         };
@@ -209,12 +225,12 @@ impl Header {
         let is_number = Mark::Point.read(&joined).is_some()
             || (rest.len() <= 3 && Mark::Comma.read(&joined).is_some());
         ensure!(
-            !(is_number && typed.contains(&format!("{amount},{next}")) && can_shift(place, 1)),
+            !(is_number && touch(amount, next) && can_shift(place, 1)),
             "the amount could be {amount} or {joined}; write it with a decimal point and no comma"
         );
         // A text before the amount may have commas too. What then stands in its place is a whole number, or
         // is spaced unlike the address, or makes the row too long.
-        let is_spaced = |it: usize| typed.contains(&format!("{}, ", cell(it)));
+        let is_spaced = |it: usize| typed.contains(&format!("{}{separator} ", cell(it)));
         let is_misshapen = || {
             (place > 0 && is_spaced(place - 1) && !is_spaced(to)) || cells.len() > self.names.len()
         };
@@ -235,7 +251,17 @@ impl Header {
         if let Some(other) = other.map(cell) {
             ensure!(
                 !are_digits(amount) && !is_misshapen(),
-                "the amount could be {amount} or {other}; write it with a decimal point, and quote a cell that has a comma"
+                "the amount could be {amount} or {other}; write it with a decimal point, and quote a cell that has a {separator:?}"
+            );
+            // As in `Rest of 1,250.00`.
+            let before = cell(place - 1);
+            let is_the_end_of_a_sum = before.rsplit_once(' ').is_some_and(|(_, word)| {
+                let thousands = word.trim_start_matches(|it: char| !it.is_alphanumeric());
+                Mark::Point.read(&format!("{thousands},{amount}")).is_some()
+            });
+            ensure!(
+                !(is_the_end_of_a_sum && touch(before, amount)),
+                "the amount could be {amount} or {other}; quote the text before it, or put the amounts before the texts"
             );
         }
         Ok(())
@@ -248,11 +274,6 @@ impl Header {
         for (place, text) in cells.iter().enumerate().filter(|it| !it.1.is_empty()) {
             let has_name = self.names.get(place).is_some_and(|it| !it.is_empty());
             ensure!(has_name, "{text:?} is in column {}, which has no name", place + 1);
-            let later = text.lines().skip(1).flat_map(|it| it.split([self.separator as char, '"']));
-            ensure!(
-                later.map(str::trim).all(|it| it.parse::<Payee>().is_err()),
-                "a quote that is not closed hides the next row"
-            );
         }
         for ((column, place), text) in COLUMNS.iter().zip(self.places).zip(picked).take(4) {
             ensure!(

@@ -175,6 +175,11 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
         "to,reference,amount,memo\n@,Invoices 20412,20413,1200",
         "to,reference,amount,memo,note\n@,Flats 1,2,and 3,950.00",
         "to,memo,reference,amount,note\n@,rent, March,4711,950.00",
+        "to;reference;amount;memo\n@;Rechnung 4711; 4712;950,00",
+        "to|reference|amount|memo\n@|Flats 4|5|950.00",
+        "to\treference\tamount\tmemo\n@\tFlats 4\t5\t950.00",
+        "to,reference,amount,memo\n@,Rest of 1,250.00,950.00",
+        "to,reference,amount,memo\n@,Rest of $1,250.00,950",
     ] {
         run(text).assert_fails_with("row 2: the amount could be");
     }
@@ -186,6 +191,13 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
         "to,reference,amount,memo\n@,INV-1,100,rent",
         "to,reference,amount,memo\n@,INV-1,100,Rent 01.2027",
         "to,reference,amount,memo\n@,INV-1,100,#4711",
+        "to,reference,amount,memo\n@,\"Flat 1\",100.00,4711",
+        "to,amount,reference,memo\n@,100.00,Flat 1,4711",
+        "to,reference,amount,memo\n@,Flat 1,100.00,rent",
+        "to;reference;amount;memo\n@;Flat 1;100,00;4711",
+        "to;reference;amount;memo\n@; Flat 1; 100.00; 4711",
+        "to;amount;reference;memo\n@;100;250;100,250",
+        "to;memo;amount;reference\n@;rent;100;4711",
         "to,amount,reference,memo\n@,100,250,",
         "to,amount,reference,memo\n@,100,1001,rent",
         "to,amount,reference,memo\n@,100.00,250,rent",
@@ -193,6 +205,24 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
     ] {
         assert_eq!(run(text).json(0)["total"]["USD"], "100.00", "{text}");
     }
+}
+
+#[test]
+fn an_open_quote_joins_no_rows_in_any_order_of_columns() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let run = |text| pay(&folder, text, "--ignore name --dry-run");
+    for text in [
+        "reference,amount,name,to\nA,5000.00,\"Bob Ltd,@\nB,6.00,\"Carol\",@",
+        "name,to,amount,reference\n\"Bob Ltd,@,5000.00,A\n\"Carol\",@,6.00,B",
+        "reference;amount;memo;to\nA;5000;\";@\nB;6;\";@",
+        "to,amount,reference,memo\n@,5000,A,\"\n@,6,B,\"",
+        "name,to,amount,reference\n\",@,5000.00,A\n\",@,6.00,B",
+    ] {
+        run(text).assert_fails_with("row 2: a quote that is not closed");
+    }
+    let sound = "reference,amount,to,name,memo\nA,6.00,@,\"Bob, Ltd\n1, High St\",@";
+    assert_eq!(run(sound).json(0)["total"]["USD"], "6.00");
 }
 
 #[test]
