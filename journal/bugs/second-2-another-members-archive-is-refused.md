@@ -6,7 +6,7 @@
 
 **Cause.** The record's checksum has its owner's secret, and one that failed it counted as absent.
 
-**Fix.** It counts as damaged, as in a data folder, and the signer's copy replaces it.
+**Fix.** It counts as damaged, as in a data folder, and the signer's copy replaces it. [second-4](second-4-an-archive-from-between-two-losses.md) has narrowed that.
 
 **Test.** `h12_an_archive_with_another_members_record_of_the_loss_is_no_backup_from_before_it`.
 

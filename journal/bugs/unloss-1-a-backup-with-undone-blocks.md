@@ -15,4 +15,3 @@ We weighed refusing every earlier backup. That needs no rank, but the backup tha
 **Tests.** `h12_no_backup_of_a_folder_or_an_archive_brings_undone_blocks_back`, `h12_a_further_backup_that_turns_up_in_time_is_kept`, and the end of `s11_a_folder_that_is_begun_after_a_drop_while_the_signer_is_away_starts_again`.
 
 **Cost.** The signer's record has one more field, and earlier records are still read. In the epoch of any loss before version 6, a member that starts without its signer serves nobody.
-After two acceptances in one epoch, even the backup from just before the second is refused, since the signer keeps only the lower rank (second-3). Such a member must rebuild.

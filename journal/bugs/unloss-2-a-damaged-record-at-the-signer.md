@@ -7,11 +7,15 @@ And a backup with undone blocks gave their receipts for as long as its signer wa
 
 **Cause.** The signer read a damaged file as none. And H12's silence did not reach look-ups.
 
-**Fix.** The signer refuses to answer, and says why in its log. The start then goes by the archive's copy, as it does again when the signer is away. During H12's silence, peers count as silent for H11, so the member says "behind".
+**Fix.** The signer answers that its record is damaged. The start then goes by the archive's copy, as it does again when the signer is away. During H12's silence, peers count as silent for H11, so the member says "behind".
 
-If the archive is restored as well, every copy of the record is gone. That member has a damaged signer, and counts among the f. **This stays open,** and `h12_undone_blocks_stay_out_although_every_record_of_the_loss_is_gone` is marked. It shows only that such a folder starts.
+If the archive is restored as well, no copy is left. Such a member gave void receipts, since its signer's refusal passed for that of an earlier release. Before version 6, it now does not start.
 
-**Test.** `h12_nor_does_one_give_void_receipts_if_its_signer_is_away_or_has_a_damaged_record`.
+**What stays open.** If the restored folder has the record of an *earlier* loss, the start goes by that. Nothing on the machine tells it from the folder of a member that has accepted only one.
+We weighed refusing every start with a damaged record. That stops a member with a current folder for one bad file, and with it the network, since a loss often leaves a bare quorum.
+`h12_undone_blocks_stay_out_although_only_an_earlier_loss_has_a_record` is marked. It shows only that such a folder starts.
 
-**Cost.** Before version 6, a start without its signer reads one object. With a damaged record, each start takes 1.5 s longer.
+**Tests.** `h12_nor_does_one_give_void_receipts_if_its_signer_is_away_or_has_a_damaged_record`, and `h12_undone_blocks_stay_out_although_every_record_of_the_loss_is_gone`.
+
+**Cost.** Before version 6, a start without its signer reads one object. The signer has one more kind of reply.
 While H12's silence lasts, as when more than f start without their signers, old receipts get "behind" too, even if there was no loss.

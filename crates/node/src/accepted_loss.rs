@@ -3,11 +3,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
-use tidewater_protocol::{Digest, Epochs, Rank, SignerSet};
-use tidewater_signer::{Acceptance, LeftOut, Reply, Request};
+use tidewater_protocol::{Digest, Epochs, Rank, SignerSet, Timestamp};
+use tidewater_signer::{Acceptance, LeftOut, Lineage, Reply, Request};
 use tidewater_storage::disk::{Caching, Objects, create_folder};
 
 use crate::setup::{Custody, Identity, InFile, Seat, parse_file, write_file};
@@ -18,6 +19,8 @@ const FILE: &str = "accepted-loss";
 const MOST_BYTES: u64 = 64 << 10;
 /// A signer that runs, and fails to answer so often in a row, never will.
 const MOST_FAILURES: u32 = 3;
+/// So many earlier acceptances are remembered, since the signer's record must fit a page.
+const MOST_ANCESTORS: usize = 16;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +34,16 @@ pub(crate) struct AcceptedLoss {
     pub(crate) drop_id: Option<u32>,
     #[serde(default)]
     acceptance: Option<Acceptance>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lineage: Option<Lineage>,
+}
+
+/// A record in the archive.
+pub(crate) enum Archived {
+    Own(AcceptedLoss),
+    /// It has come with a copy of another member's archive.
+    Foreign(AcceptedLoss),
+    Damaged,
 }
 
 impl AcceptedLoss {
@@ -54,12 +67,44 @@ impl AcceptedLoss {
         }
         let held = (held.round, held.height);
         let kept = earlier.and_then(|it| it.acceptance).map_or(held, |it| it.kept.min(held));
+        // A folder without the earlier record may be of another branch than those that have it.
+        let parent = earlier.filter(|&it| seat.loss.as_ref() == Some(it));
+        let ancestors = parent.into_iter().flat_map(|parent| {
+            let older = parent.ancestors().map(|it| Acceptance { kept: it.kept.min(held), ..it });
+            parent.acceptance.map(|it| Acceptance { kept: held, ..it }).into_iter().chain(older)
+        });
         Ok(Self {
             handover: seat.handover_hash(),
             left_out,
             drop_id: drops.then(rand::random).or(earlier.and_then(|it| it.drop_id)),
             acceptance: Some(Acceptance { id: rand::random(), kept }),
+            lineage: Some(Lineage {
+                accepted_at: SystemTime::now().into(),
+                is_first: earlier.is_none() && seat.loss.is_none(),
+                ancestors: ancestors.take(MOST_ANCESTORS).collect(),
+            }),
         })
+    }
+
+    fn ancestors(&self) -> impl Iterator<Item = Acceptance> {
+        self.lineage.iter().flat_map(|it| &it.ancestors).copied()
+    }
+
+    /// Whether a log whose newest final block has this date has gone on after this acceptance.
+    pub(crate) fn precedes(&self, newest: Timestamp) -> bool {
+        self.lineage.as_ref().is_none_or(|it| it.accepted_at < newest)
+    }
+
+    /// Whether this validator has accepted no other loss in that epoch.
+    pub(crate) fn is_first(&self) -> bool {
+        self.lineage.as_ref().is_none_or(|it| it.is_first)
+    }
+
+    /// Whether `other`, which is another member's record, shows the same decision, and kept `held`.
+    pub(crate) fn is_kept_by(&self, other: &Self, held: Rank) -> bool {
+        (self.handover, &self.left_out) == (other.handover, &other.left_out)
+            && self.drop_id.is_some() == other.drop_id.is_some()
+            && other.acceptance.is_some_and(|it| (held.round, held.height) <= it.kept)
     }
 
     /// Refuses a folder that has `own` in place of this record, if it may hold what has been undone.
@@ -76,16 +121,18 @@ impl AcceptedLoss {
             {
                 return Err(NodeError::HoldsDroppedBlocks);
             }
-            self.acceptance.is_some_and(|it| it.kept < (held.round, held.height))
+            let id = own.and_then(|it| it.acceptance).map(|it| it.id);
+            let ancestor = self.ancestors().find(|it| Some(it.id) == id);
+            ancestor.or(self.acceptance).is_some_and(|it| it.kept < (held.round, held.height))
         } else {
             self.is_reached_by(epochs)
         };
         if is_further { Err(NodeError::HoldsUndoneBlocks) } else { Ok(()) }
     }
 
-    /// Whether a data folder has a record, sound or not.
-    pub(crate) fn is_in(data: &Path) -> bool {
-        data.join(FILE).exists()
+    /// Whether a data folder has a record that cannot be read.
+    pub(crate) fn is_damaged_in(data: &Path) -> bool {
+        data.join(FILE).exists() && Self::read(data).is_none()
     }
 
     /// A damaged file counts as none, since the signer has a copy for as long as it matters.
@@ -116,16 +163,22 @@ impl AcceptedLoss {
         archive.put(&name, &mut [bytes].into_iter()).in_file(name.as_ref())
     }
 
-    /// Whether the archive has a record, even a damaged one or another member's.
-    pub(crate) fn is_archived(identity: &Identity, archive: &dyn Objects) -> bool {
-        archive.get(&object_name(identity), 0..1, Caching::Bypassed).is_ok()
-    }
-
     /// The archive's copy. An archive that is down stops no start.
     pub(crate) fn archived(identity: &Identity, archive: &dyn Objects) -> Option<Self> {
+        match Self::find_in(identity, archive)? {
+            Archived::Own(loss) => Some(loss),
+            Archived::Foreign(_) | Archived::Damaged => None,
+        }
+    }
+
+    /// Whatever record the archive has.
+    pub(crate) fn find_in(identity: &Identity, archive: &dyn Objects) -> Option<Archived> {
         let read = archive.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed).ok()?;
-        let (checksum, loss) = serde_json::from_slice::<(Digest, Self)>(&read).ok()?;
-        (checksum == loss.checksum(identity)).then_some(loss)
+        Some(match serde_json::from_slice::<(Digest, Self)>(&read) {
+            Ok((checksum, loss)) if checksum == loss.checksum(identity) => Archived::Own(loss),
+            Ok((_, loss)) => Archived::Foreign(loss),
+            Err(_) => Archived::Damaged,
+        })
     }
 
     /// The validator may be restored from before the loss. Its signer never is.
@@ -137,6 +190,7 @@ impl AcceptedLoss {
             members,
             drop_id: self.drop_id,
             acceptance: self.acceptance,
+            lineage: self.lineage.clone(),
         });
         custody.call(seat.committee.network(), &seat.keys, &request).map(drop)
     }
@@ -144,9 +198,15 @@ impl AcceptedLoss {
     /// The signer's copy.
     pub(crate) fn recall(custody: &Custody, seat: &Seat) -> Result<Option<Self>, NodeError> {
         Ok(match custody.call(seat.committee.network(), &seat.keys, &Request::LeftOut)? {
-            Reply::LeftOut(Some(LeftOut { handover, members, drop_id, acceptance, .. })) => {
-                Some(Self { handover, left_out: members, drop_id, acceptance })
-            }
+            Reply::LeftOut(Some(LeftOut {
+                handover,
+                members,
+                drop_id,
+                acceptance,
+                lineage,
+                ..
+            })) => Some(Self { handover, left_out: members, drop_id, acceptance, lineage }),
+            Reply::DamagedLeftOut => return Err(NodeError::DamagedLossRecord),
             _ => None,
         })
     }
@@ -198,9 +258,15 @@ impl LateRecall {
         if self.failures >= MOST_FAILURES {
             return Some(true);
         }
-        let recalled =
-            AcceptedLoss::recall(custody, &self.seat).inspect_err(|_| self.failures += 1);
-        recalled.ok().map(|it| it.is_none() || it == self.assumed)
+        match AcceptedLoss::recall(custody, &self.seat) {
+            Ok(recalled) => Some(recalled.is_none() || recalled == self.assumed),
+            // The next start decides whether it can do without the record.
+            Err(NodeError::DamagedLossRecord) => Some(self.assumed.is_some()),
+            Err(_) => {
+                self.failures += 1;
+                None
+            }
+        }
     }
 }
 

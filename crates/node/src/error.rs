@@ -143,9 +143,17 @@ pub enum NodeError {
         "the data folder, or the archive that it was rebuilt from, is from before `accept-loss`, and may \
          hold what that has undone. If the others still wait for it, accept the loss again, so that the \
          network goes on from here. Otherwise move the folder away, and keep it: it shows which receipts \
-         are void. If the archive was restored too, move that away, and begin a new one"
+         are void. If the archive was restored too, move that away, and begin a new one, or copy one \
+         that has a block from after the loss"
     )]
     HoldsUndoneBlocks,
+    /// Nothing tells which blocks an accepted loss has undone, or who may hold them.
+    #[error(
+        "this validator has accepted a loss, but its signer cannot read the record, signer.left-out. \
+         Delete that file if a new epoch has begun since. If not, the data folder or the archive may \
+         be from before the loss. Then put back those that ran last, or move both away and accept the loss again"
+    )]
+    DamagedLossRecord,
     /// One of our own invariants broke.
     #[error("the {0} thread panicked; this is a bug")]
     Panicked(&'static str),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_history::{Shelf, Table};
 use tidewater_ordering::{Anchor, Entry, Mark, Reach};
-use tidewater_protocol::{Digest, Epoch, Epochs, Height, Rank};
+use tidewater_protocol::{BlockRef, Cut, Digest, Epoch, Epochs, Height, Rank, Timestamp};
 use tidewater_replica::Replica;
 use tidewater_signer::Request;
 use tidewater_storage::{Folder, Store};
@@ -103,8 +103,9 @@ fn reset_mark(
             let held = highest_rank(&store)?;
             // A further folder may have turned up in time. But the blocks of a drop must stay out.
             if let Some(Err(refusal @ NodeError::HoldsDroppedBlocks)) =
-                earlier.as_ref().map(|it| identity.check_folder(it, &seat, held))
+                earlier.as_ref().map(|it| it.check_backup(seat.loss.as_ref(), &seat, held))
                 && !drops_incomplete
+                && !AcceptedLoss::is_damaged_in(&config.data)
             {
                 return Err(refusal);
             }
@@ -149,13 +150,25 @@ fn reset_mark(
 pub(crate) fn highest_rank(store: &Store) -> Result<Rank, NodeError> {
     let newest = store.votes()?.into_iter().rfind(|it| it.epoch == store.epoch());
     let voted = newest.map(|it| voting_record(&it).sync_info.highest_rank());
-    // A start reads no commit beyond a gap.
-    let cut = Table::open(Shelf::new(store.disk(), 0)).newest().map(|it| it.last_height);
-    let (mut next, mut committed) = (cut.unwrap_or_default().max(store.root_height().next()), None);
+    Ok(voted.max(end_of_log(store).1.map(|it| it.rank())).unwrap_or_default())
+}
+
+/// That of the newest final block in the folder.
+pub(crate) fn newest_date(store: &Store) -> Option<Timestamp> {
+    let (cut, committed) = end_of_log(store);
+    let block = committed.and_then(|it| store.block(it.height).ok()?);
+    block.map(|it| it.header().timestamp).or(cut.map(|it| it.last_timestamp))
+}
+
+/// The newest cut, and the last commit of this epoch from there on. A start reads none beyond a gap.
+fn end_of_log(store: &Store) -> (Option<Cut>, Option<BlockRef>) {
+    let cut = Table::open(Shelf::new(store.disk(), 0)).newest();
+    let first = cut.map(|it| it.last_height).unwrap_or_default();
+    let (mut next, mut committed) = (first.max(store.root_height().next()), None);
     while let Ok(Some(commit)) = store.commit_from(next, 0) {
-        (next, committed) = (commit.tip().height.next(), Some(commit.tip().rank()));
+        (next, committed) = (commit.tip().height.next(), Some(commit.tip()));
     }
-    Ok(voted.max(committed).unwrap_or_default())
+    (cut, committed)
 }
 
 /// What the archive holds is not lost, even if it cannot be read just now.

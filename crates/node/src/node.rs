@@ -69,7 +69,7 @@ impl Node {
         let (loss, recall) = identity.recall_loss(config, &store, &*archiving.objects, &custody)?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
             archiving.recover(&identity, &opening)?;
-        identity.go_by(loss, config, &store)?;
+        identity.go_by(loss, config, &store, &*archiving.objects)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();
         let (committee, me, metrics) = (seat.committee.clone(), seat.me(), Arc::default());

@@ -75,7 +75,10 @@ impl Desk {
                     replies.push(Reply::Signatures(Vec::new()));
                 }
                 (Request::LeftOut, _) => {
-                    replies.push(Reply::LeftOut(self.marks.lock().left_out(network)?));
+                    let read = self.marks.lock().left_out(network).inspect_err(|error| {
+                        tracing::warn!(%error, "cannot tell which loss was accepted");
+                    });
+                    replies.push(read.map_or(Reply::DamagedLeftOut, Reply::LeftOut));
                 }
                 (_, None) => return Err(io::Error::other("a handover has retired these keys")),
                 (Request::Prove(message), Some(key)) => {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Digest, Epoch, Height, Round, SignerSet};
+use tidewater_protocol::{Digest, Epoch, Height, Round, SignerSet, Timestamp};
 
 use crate::Keys;
 use crate::files::blame;
@@ -24,6 +24,9 @@ pub struct LeftOut {
     /// Earlier records end before this.
     #[borsh(deserialize_with = "read_if_any")]
     pub acceptance: Option<Acceptance>,
+    /// Or before this.
+    #[borsh(deserialize_with = "read_if_any")]
+    pub lineage: Option<Lineage>,
 }
 
 /// What tells a backup that may hold undone blocks from one that cannot.
@@ -36,7 +39,19 @@ pub struct Acceptance {
     pub kept: (Round, Height),
 }
 
-fn read_if_any(reader: &mut impl io::Read) -> io::Result<Option<Acceptance>> {
+/// How an acceptance stands to the others of its epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct Lineage {
+    /// By the validator's clock. The blocks that it has undone are older.
+    pub accepted_at: Timestamp,
+    /// Whether this validator had accepted no loss in the epoch before.
+    pub is_first: bool,
+    /// The earlier acceptances whose log it goes on from, each with the rank up to which it does.
+    pub ancestors: Vec<Acceptance>,
+}
+
+fn read_if_any<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Option<T>> {
     let mut tag = [0];
     _ = reader.read(&mut tag)?;
     Option::deserialize_reader(&mut io::Read::chain(&tag[..], reader))
@@ -78,5 +93,13 @@ mod tests {
         let earlier = (Epoch(2), Digest([7; 32]), SignerSet::default(), Some(9_u32));
         let read: LeftOut = codec::decode(&codec::encode(&earlier)).unwrap();
         assert_eq!((read.drop_id, read.acceptance), (Some(9), None));
+    }
+
+    #[test]
+    fn a_record_without_a_lineage_is_read() {
+        let acceptance = Some(Acceptance { id: 3, kept: (Round(5), Height(4)) });
+        let earlier = (Epoch(2), Digest([7; 32]), SignerSet::default(), None::<u32>, acceptance);
+        let read: LeftOut = codec::decode(&codec::encode(&earlier)).unwrap();
+        assert_eq!((read.acceptance, read.lineage), (acceptance, None));
     }
 }

@@ -35,7 +35,7 @@ mod wire;
 pub use desk::Desk;
 pub use files::{check_private, name_network};
 pub use keys::Keys;
-pub use left_out::{Acceptance, LeftOut};
+pub use left_out::{Acceptance, LeftOut, Lineage};
 pub use link::{Caller, Link, Queue, call_once};
 pub use marks::Marks;
 pub use retirement::Step;

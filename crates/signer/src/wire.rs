@@ -63,6 +63,8 @@ pub enum Reply {
     Failure(#[borsh(deserialize_with = "codec::read_text")] String),
     /// Who is left out, unless the mark is beyond that epoch.
     LeftOut(Option<LeftOut>),
+    /// A loss has been accepted in some epoch, but the record of that cannot be read.
+    DamagedLeftOut,
 }
 
 /// What a signer holds.
@@ -88,7 +90,9 @@ impl Reply {
         match self {
             Self::Status(_, signature) => Vec::from_iter(signature),
             Self::Signatures(signatures) => signatures,
-            Self::Proof(..) | Self::Failure(_) | Self::LeftOut(_) => Vec::new(),
+            Self::Proof(..) | Self::Failure(_) | Self::LeftOut(_) | Self::DamagedLeftOut => {
+                Vec::new()
+            }
         }
     }
 }

@@ -4,8 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, Rank, SignerSet,
-    ValidatorIndex,
+    Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
 };
 use tidewater_signer::Caller;
 use tidewater_storage::Store;
@@ -16,8 +15,8 @@ use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
 use super::{Custody, NodeConfig, ValidatorKeys};
 use crate::NodeError;
-use crate::accepted_loss::{AcceptedLoss, LateRecall};
-use crate::loss::highest_rank;
+use crate::accepted_loss::{AcceptedLoss, Archived, LateRecall};
+use crate::loss::{highest_rank, newest_date};
 
 /// Genesis and this validator's keys, which last through every epoch.
 pub(crate) struct Identity {
@@ -25,8 +24,14 @@ pub(crate) struct Identity {
     pub(crate) founders: Arc<Committee>,
     pub(crate) keyring: Keyring,
     loss: Option<AcceptedLoss>,
-    /// Whether the folder, or the archive that it is rebuilt from, has a record of a loss that cannot be read.
-    has_unreadable_record: bool,
+}
+
+/// What a start has learned of an accepted loss.
+pub(crate) struct Recalled {
+    /// The signer's record, or else the archive's.
+    loss: Option<AcceptedLoss>,
+    /// Whether the signer has a record that it cannot read.
+    is_damaged: bool,
 }
 
 /// This validator's place in one epoch.
@@ -70,8 +75,7 @@ impl Identity {
 
         let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
         let loss = AcceptedLoss::read(&config.data);
-        let has_unreadable_record = loss.is_none() && AcceptedLoss::is_in(&config.data);
-        Ok((Self { genesis, founders, keyring, loss, has_unreadable_record }, opening))
+        Ok((Self { genesis, founders, keyring, loss }, opening))
     }
 
     /// Gives a folder that is about to be rebuilt the loss that its archive knows of.
@@ -85,8 +89,6 @@ impl Identity {
             return Ok(());
         }
         self.loss = AcceptedLoss::archived(self, archive);
-        self.has_unreadable_record =
-            self.loss.is_none() && AcceptedLoss::is_archived(self, archive);
         self.loss.iter().try_for_each(|it| it.write(&config.data))
     }
 
@@ -98,31 +100,37 @@ impl Identity {
         store: &Store,
         archive: &dyn Objects,
         custody: &Custody,
-    ) -> Result<(Option<AcceptedLoss>, Option<LateRecall>), NodeError> {
+    ) -> Result<(Recalled, Option<LateRecall>), NodeError> {
         self.take_up_loss(config, store, archive)?;
         let seat = self.seat_of(store);
-        if let Ok(recalled) = AcceptedLoss::recall(custody, &seat) {
-            return Ok((recalled, None));
-        }
+        let is_damaged = match AcceptedLoss::recall(custody, &seat) {
+            Ok(loss) => return Ok((Recalled { loss, is_damaged: false }, None)),
+            Err(error) => matches!(error, NodeError::DamagedLossRecord),
+        };
         // From version 6, the others have begun a new epoch within seconds of a loss.
         let is_due = !seat.committee.configuration().knows_losses() && seat.loss.is_none();
         let archived = is_due.then(|| AcceptedLoss::archived(self, archive)).flatten();
         let archived = archived.filter(|it| it.holds_in(&seat));
         let late = LateRecall::new(seat, archived.clone().or(self.loss.clone()));
-        Ok((archived, Some(late)))
+        Ok((Recalled { loss: archived, is_damaged }, (!is_damaged).then_some(late)))
     }
 
     /// Goes by the loss that was `recalled`, unless the folder may hold what that has undone.
     pub(crate) fn go_by(
         &mut self,
-        recalled: Option<AcceptedLoss>,
+        recalled: Recalled,
         config: &NodeConfig,
         store: &Store,
+        archive: &dyn Objects,
     ) -> Result<(), NodeError> {
-        if let Some(loss) = recalled.filter(|it| self.loss.as_ref() != Some(it)) {
-            self.check_folder(&loss, &self.seat_of(store), highest_rank(store)?)?;
+        if let Some(loss) = recalled.loss.filter(|it| self.loss.as_ref() != Some(it)) {
+            self.check_folder(&loss, config, store, archive)?;
             loss.write(&config.data)?;
             self.loss = Some(loss);
+        }
+        let is_unknown = recalled.is_damaged && self.loss.is_none();
+        if is_unknown && !self.seat_of(store).committee.configuration().knows_losses() {
+            return Err(NodeError::DamagedLossRecord);
         }
         Ok(())
     }
@@ -131,17 +139,32 @@ impl Identity {
         self.seat_in(Epochs::assume(self.founders.clone(), store.handovers()))
     }
 
-    /// See [`AcceptedLoss::check_backup`]. A folder whose record is damaged is no backup from before it.
-    pub(crate) fn check_folder(
+    /// See [`AcceptedLoss::check_backup`]. A record that is damaged, or another member's, stands for
+    /// `loss` only if it cannot be that of an earlier one.
+    fn check_folder(
         &self,
         loss: &AcceptedLoss,
-        seat: &Seat,
-        held: Rank,
+        config: &NodeConfig,
+        store: &Store,
+        archive: &dyn Objects,
     ) -> Result<(), NodeError> {
-        if self.has_unreadable_record {
-            Ok(())
-        } else {
-            loss.check_backup(self.loss.as_ref(), seat, held)
+        let held = highest_rank(store)?;
+        let stands_for_it = || {
+            let has_gone_on = newest_date(store).is_some_and(|it| loss.precedes(it));
+            if AcceptedLoss::is_damaged_in(&config.data) {
+                return has_gone_on || loss.is_first();
+            }
+            match AcceptedLoss::find_in(self, archive) {
+                Some(Archived::Foreign(other)) => {
+                    has_gone_on || (loss.is_first() && loss.is_kept_by(&other, held))
+                }
+                Some(Archived::Damaged) => has_gone_on,
+                Some(Archived::Own(_)) | None => false,
+            }
+        };
+        match loss.check_backup(self.loss.as_ref(), &self.seat_of(store), held) {
+            Err(_) if self.loss.is_none() && stands_for_it() => Ok(()),
+            verdict => verdict,
         }
     }
 

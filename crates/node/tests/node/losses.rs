@@ -377,7 +377,7 @@ fn h12_a_backup_from_just_before_a_second_acceptance_starts() {
     testnet.stop(1);
     restore();
     let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
-    expect_failure("second-3", "HoldsUndoneBlocks", || assert!(refusal.is_none(), "{refusal:?}"));
+    assert!(refusal.is_none(), "{refusal:?}");
 }
 
 #[test]
@@ -388,7 +388,7 @@ fn h12_undone_blocks_stay_out_although_every_record_of_the_loss_is_gone() {
     fs::write(testnet.mark_path(1).with_extension("left-out"), [0; 8192]).unwrap();
     ["data", "archive"].into_iter().for_each(|part| find_again(&testnet, 1, part));
     let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
-    expect_failure("unloss-2", "it starts", || assert!(refusal.is_some(), "it starts"));
+    assert!(matches!(refusal, Some(NodeError::DamagedLossRecord)), "{refusal:?}");
 }
 
 #[test]
@@ -413,7 +413,76 @@ fn h12_an_archive_from_between_two_losses_is_refused_although_its_record_is_unre
     fs::remove_dir_all(&config.archive.location).unwrap();
     fs::rename(between, &config.archive.location).unwrap();
     let refusal = Node::start(&config, Hooks::default()).err();
-    expect_failure("second-4", "it starts", || assert!(refusal.is_some(), "it starts"));
+    assert!(matches!(refusal, Some(NodeError::HoldsUndoneBlocks)), "{refusal:?}");
+}
+
+/// Members 1 to 3 run. [`find_again`] gives their parts from between the losses, which hold undone blocks.
+fn after_two_losses() -> Testnet {
+    let (mut testnet, _) = after_a_loss(of_version_5(), 5);
+    go_on_without_member_0(&mut testnet);
+    pay(&testnet, 1);
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    let homes = OTHERS.map(|index| testnet.configs[index].data.parent().unwrap().to_owned());
+    let restores = homes.each_ref().map(|home| back_up(home));
+    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    (0..5).for_each(|_| OTHERS.into_iter().for_each(|index| _ = pay(&testnet, index)));
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    for (home, restore) in homes.iter().zip(restores) {
+        fs::remove_dir_all(home.with_extension("lost")).unwrap();
+        fs::rename(home, home.with_extension("lost")).unwrap();
+        fs::create_dir(home).unwrap();
+        restore();
+    }
+    go_on_without_member_0(&mut testnet);
+    testnet
+}
+
+/// Member 1 is left with nothing but a copy of member 2's archive, with that member's record.
+fn rebuild_from_member_2(testnet: &Testnet) -> Option<NodeError> {
+    let [own, other] = [1, 2].map(|index| {
+        let inside = fs::read_dir(&testnet.configs[index].archive.location).unwrap().flatten();
+        inside.map(|it| it.path()).find(|it| it.join("accepted-loss").exists()).unwrap()
+    });
+    [&own, &testnet.configs[1].data].into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
+    assert!(Command::new("cp").arg("-a").args([other, own]).status().unwrap().success());
+    Node::start(&testnet.configs[1], Hooks::default()).err()
+}
+
+#[test]
+fn h12_after_two_losses_another_members_archive_serves_only_if_it_is_from_after_both() {
+    let mut testnet = after_two_losses();
+    pay(&testnet, 2);
+    pay(&testnet, 2);
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    let refusal = rebuild_from_member_2(&testnet);
+    assert!(refusal.is_none(), "{refusal:?}");
+    find_again(&testnet, 2, "archive");
+    let refusal = rebuild_from_member_2(&testnet);
+    assert!(matches!(refusal, Some(NodeError::HoldsUndoneBlocks)), "{refusal:?}");
+}
+
+#[test]
+fn h12_a_folder_from_between_two_losses_is_refused_after_a_third_acceptance_and_if_damaged() {
+    let mut testnet = after_two_losses();
+    (0..40).for_each(|_| _ = pay(&testnet, 1));
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    accept_loss(&testnet.configs[1], testnet.genesis.hash()).unwrap();
+    find_again(&testnet, 1, "data");
+    for _ in 0..2 {
+        let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+        assert!(matches!(refusal, Some(NodeError::HoldsUndoneBlocks)), "{refusal:?}");
+        fs::write(testnet.configs[1].data.join("accepted-loss"), "z").unwrap();
+    }
+}
+
+#[test]
+fn h12_undone_blocks_stay_out_although_only_an_earlier_loss_has_a_record() {
+    let mut testnet = after_two_losses();
+    testnet.stop(1);
+    fs::write(testnet.mark_path(1).with_extension("left-out"), [0; 8192]).unwrap();
+    ["data", "archive"].into_iter().for_each(|part| find_again(&testnet, 1, part));
+    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    expect_failure("unloss-2", "it starts", || assert!(refusal.is_some(), "it starts"));
 }
 
 #[test]
