@@ -4,7 +4,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 ## Recovering and upgrading
 
-- Step 4 of the upgrade makes a second folder `signer`, without a warning, if the first signer is away.
 - A loaded validator's folder once audited as incomplete after a power cut, since a batch was missing.
 
 ## Coded history
@@ -14,7 +13,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 ## Under load
 
 - While links were reset at 15% of reads and f were down, 13 transfers expired at a validator that had taken them, and that paid two later ones.
-- `audit --config` once failed a healthy member after a kill.
 
 ## Not tried since the fixes
 

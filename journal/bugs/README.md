@@ -686,6 +686,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [unloss-2: a signer's damaged record passed for no loss](unloss-2-a-damaged-record-at-the-signer.md)
 - [unloss-3: the member that held the blocks did not vote for their new proof](unloss-3-the-holder-does-not-vote.md)
 - [unloss-4: a backup gave void receipts while its signer was away](unloss-4-void-receipts-while-the-signer-is-away.md)
+- [verdict-1: `audit --config` failed a healthy member after a kill](verdict-1-a-kill-before-the-seal-is-archived.md)
+- [verdict-2: step 4 of the upgrade advised a second signer](verdict-2-advice-to-start-a-second-signer.md)
 - [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
 - [vetoes-2: the connector's migration was quadratic on PostgreSQL](vetoes-2-a-quadratic-migration.md)
 - [vetoes-4: the gateway read the debits for each invalid transaction](vetoes-4-a-reading-for-each-invalid-transaction.md)

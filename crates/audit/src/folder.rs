@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_history::{Archive, Caching, FileId, GROUP_CUTS, Pages, Shelf, Table};
-use tidewater_protocol::{Batch, BatchDigest, CertifiedHandover, CutNumber, Epoch, Height};
+use tidewater_protocol::{Batch, BatchDigest, CertifiedHandover, Epoch, Height, Seal};
 use tidewater_storage::{Error, Store};
 
 use crate::chunks::OpenChunk;
@@ -106,8 +106,8 @@ impl Source for DataFolder {
         self.archive.as_deref()
     }
 
-    fn sealed_cut(&self) -> Option<CutNumber> {
-        self.store.newest_seal().map(|it| it.statement.seal.cut)
+    fn newest_seal(&self) -> Option<Seal> {
+        self.store.newest_seal().map(|it| it.statement.seal)
     }
 
     fn fork(&self) -> Option<Box<dyn Source + Send>> {

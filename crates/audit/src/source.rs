@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidewater_history::Archive;
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, CertifiedHandover, CertifiedResults, CommitCertificate, CutNumber,
-    Epoch, Height, SealedCut,
+    Batch, BatchDigest, Block, CertifiedHandover, CertifiedResults, CommitCertificate, Epoch,
+    Height, Seal, SealedCut,
 };
 
 use crate::Kept;
@@ -50,8 +50,8 @@ pub trait Source {
         None
     }
 
-    /// The newest cut whose seal that archive should have.
-    fn sealed_cut(&self) -> Option<CutNumber> {
+    /// The newest seal outside that archive.
+    fn newest_seal(&self) -> Option<Seal> {
         None
     }
 

@@ -19,7 +19,8 @@ use tidewater_client::{BlockPage, ReadError, Validator};
 use tidewater_history::{Archive, Lack, Shelf, Table};
 use tidewater_node::NodeConfig;
 use tidewater_protocol::{
-    Batch, BatchDigest, CertifiedHandover, Epoch, Genesis, Height, NetworkId, OpeningBalances,
+    Batch, BatchDigest, CertifiedHandover, CutNumber, Epoch, Genesis, Height, NetworkId,
+    OpeningBalances,
 };
 use tidewater_storage::disk::Disk;
 use tidewater_storage::{Folder, Identity, Options, Store};
@@ -128,13 +129,23 @@ impl Audit {
             anyhow::bail!("it lacks {lack}");
         }
         let Some(path) = &self.config else { return Ok(None) };
-        // During an upgrade, the old files are the other copy.
-        if OldFolder::open(&NodeConfig::read(path)?.data)?.is_none() {
-            let newest = archive.seals()?.next().transpose()?.map(|(cut, _)| cut);
-            ensure!(newest >= source.sealed_cut(), "it lacks {}", Lack::Seal);
-        }
         let height = ArchivedHistory::open(archive.reopened())?.height();
-        height.map(Some).map_err(anyhow::Error::from_boxed)
+        let height = height.map_err(anyhow::Error::from_boxed)?;
+        // During an upgrade, the old files are the other copy.
+        if let Some(seal) = source.newest_seal()
+            && OldFolder::open(&NodeConfig::read(path)?.data)?.is_none()
+        {
+            // A seal reaches the archive a moment after the folder, and a crash may come in between.
+            let is_on_its_way =
+                |newest: CutNumber| newest.next() == seal.cut && height < seal.height;
+            let newest = archive.seals()?.next().transpose()?.map(|(cut, _)| cut);
+            ensure!(
+                newest.is_some_and(|it| it >= seal.cut || is_on_its_way(it)),
+                "it lacks {}",
+                Lack::Seal
+            );
+        }
+        Ok(Some(height))
     }
 
     /// Genesis, where its opening balances are, and the history to check against them.

@@ -89,7 +89,14 @@ impl Signer {
                 tidewater_node::set_up_signer(&config, &dir, Some(&address))?
             };
             let text = match has_made_folder {
-                true => format!("{}  {ADVICE}", dir.display()),
+                true if before_handover => format!("{}  {ADVICE}", dir.display()),
+                true => format!(
+                    "No signer with these keys has answered at {address}.\n\
+                     If they have had none, this is their first:\n\n{}  {ADVICE}\n\n\
+                     If they have one, as from before the handover, start that, and delete this folder \
+                     once the validator is ready. Never start a second signer.",
+                    dir.display()
+                ),
                 false => format!("Only the signer at {address} has the voting key now."),
             };
             output.show(&json!({ "signer": has_made_folder.then_some(dir) }), text)?;

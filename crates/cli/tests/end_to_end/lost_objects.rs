@@ -98,3 +98,37 @@ fn a6_an_audit_says_how_far_the_archive_alone_leads() {
     }
     audit("").assert_fails_with("it lacks its newest seal");
 }
+
+#[test]
+fn a6_a_crash_before_the_newest_seal_is_archived_fails_no_audit() {
+    let (folder, settings) = (Folder::new(), "localnet/validator-0/node.toml");
+    drop(folder.localnet(1));
+    let archive = folder.path("localnet/validator-0/archive");
+    for run in 0..3 {
+        let mut node = folder.node(settings);
+        wait_for(&folder, settings, "ready");
+        let change = format!("--set max_batch_lifetime_ms=4{run}000");
+        amend(&folder, &format!("cut-{run}"), &change, &["validator-0".into()]);
+        let own = fs::read_dir(&archive).unwrap().flatten().find(|it| it.path().is_dir()).unwrap();
+        eventually("the seal is archived", || {
+            let groups = fs::read_dir(own.path().join("seals")).into_iter().flatten().flatten();
+            let mut seals = groups.flat_map(|it| fs::read_dir(it.path()).unwrap()).flatten();
+            seals.any(|it| it.file_name().to_string_lossy().parse() == Ok(run))
+        });
+        signal("TERM", node.0.id().into());
+        eventually("it has stopped", || node.0.try_wait().unwrap().is_some());
+        assert!(node.0.wait().unwrap().success());
+        let mut copy = std::process::Command::new("cp");
+        copy.arg("-a").args([&archive, &folder.path(format!("archive-{run}"))]);
+        assert!(copy.status().unwrap().success());
+    }
+    let audit_beside = |run: u64| {
+        fs::remove_dir_all(&archive).unwrap();
+        fs::rename(folder.path(format!("archive-{run}")), &archive).unwrap();
+        folder.run(&format!("audit --config {settings}"))
+    };
+    let after_a_crash = audit_beside(1);
+    assert_eq!(after_a_crash.code, 0, "{}", after_a_crash.errors);
+    assert!(after_a_crash.output.contains("Keep this data folder"));
+    audit_beside(0).assert_fails_with("it lacks its newest seal");
+}

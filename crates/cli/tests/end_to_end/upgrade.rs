@@ -440,6 +440,16 @@ fn a_signer_that_runs_already_gets_no_second_folder_even_if_the_set_up_is_cut_sh
 }
 
 #[test]
+fn a_set_up_that_misses_the_signer_of_step_1_does_not_advise_a_second() {
+    let folder = unpack(HALTED);
+    mark_signer(&folder, 0);
+    let port = tidewater_testkit::claim_ports(1).unwrap().next().unwrap();
+    let said =
+        folder.run(&format!("signer set-up {} --address 127.0.0.1:{port}", config(0))).output;
+    assert!(said.contains("has answered at") && said.contains("Never start a second"), "{said}");
+}
+
+#[test]
 fn s9_no_member_declares_without_a_signer_and_none_gets_a_mark_after_the_handover() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
     let declare = format!("upgrade {} --declare-ready", config(3));
