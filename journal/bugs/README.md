@@ -355,6 +355,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [limits-52: the test of smaller queues failed now and then](limits-52-racy-test-of-smaller-queues.md)
 - [limits-53: long after a partition, an idle small validator called a burst busy](limits-53-busy-long-after-a-partition.md)
 - [limits-54: liars can fill a thin link with old blocks](limits-54-old-blocks-fill-a-thin-link.md)
+- [limits-55: readers made every validator probe all the others](limits-55-probes-from-all-to-all.md)
 
 ## Fault tests
 

@@ -1,10 +1,12 @@
 //! One budget for the answers to all peers' reads, which follows what our link carries (C4).
 //!
-//! Answers leave in rounds of one *window*. A probe follows each full round to all peers, and the
-//! first echo shows how long it has queued behind that round. One more round may leave meanwhile.
+//! Answers leave in rounds of one *window*. A probe follows each full round to several peers, and
+//! the first echo shows how long it has queued behind that round. One more round may leave meanwhile.
 //! The window grows while the queue stays short. Otherwise it halves, and the link gets a rest.
 //!
 //! A liar can neither echo a probe before it has left, nor keep an honest peer from echoing it.
+
+mod audience;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Lane, Recipients, Uptime, ValidatorIndex, codec};
 
+use self::audience::Audience;
 use crate::{Action, Message, Read, ResultsMessage};
 
 /// The first window, and the smallest. A link of 20 Mbit/s carries it in 26 ms.
@@ -56,9 +59,8 @@ struct Line {
     drawn_bytes: u64,
 }
 
-#[derive(Default)]
 pub(crate) struct Uplink {
-    members: usize,
+    audience: Audience,
     lines: BTreeMap<ValidatorIndex, Line>,
     waiting_answers: usize,
     /// That of the line that was served last. An idle line saves up nothing below it.
@@ -78,8 +80,21 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
-    pub fn new(members: usize) -> Self {
-        Self { members, ..Self::default() }
+    pub fn new(members: usize, me: ValidatorIndex) -> Self {
+        Self {
+            audience: Audience::new(members, me),
+            lines: BTreeMap::new(),
+            waiting_answers: 0,
+            drawn_bytes: 0,
+            window_bytes: 0,
+            round: Round::default(),
+            probes: VecDeque::new(),
+            closed_until: Uptime(0),
+            ignored_until: BTreeMap::new(),
+            shortest_round_trips: BTreeMap::new(),
+            rests_until: Uptime(0),
+            doubts_round_trips: false,
+        }
     }
 
     pub fn on_message(
@@ -106,6 +121,7 @@ impl Uplink {
             self.ignored_until.insert(peer, now + GUESSERS_BAN);
             return;
         };
+        self.audience.quickest = Some(peer);
         self.close_until(sent_at);
         if round.size_bytes == 0 {
             self.shortest_round_trips = [(peer, now.since(sent_at).min(LONGEST_ROUND_TRIP))].into();
@@ -151,6 +167,7 @@ impl Uplink {
         {
             self.close_until(sent_at);
             self.window_bytes /= 2;
+            self.audience.quickest = None;
         }
         while self.next_wake() <= now {
             self.send_next(now, actions);
@@ -215,10 +232,8 @@ impl Uplink {
         self.probes.push_back((sent_at, round));
         let probe = Message::Uplink(UplinkMessage::Probe(sent_at));
         // A lone member has only its guest to echo it.
-        actions.extend(
-            (peer.as_usize() >= self.members).then(|| Action::send_to(peer, probe.clone())),
-        );
-        actions.push(Action::send(Recipients::All, probe));
+        actions.extend(self.audience.is_guest(peer).then(|| Action::send_to(peer, probe.clone())));
+        actions.push(Action::send(self.audience.choose(now), probe));
     }
 }
 

@@ -3,6 +3,7 @@ use tidewater_history::{Excerpt, FileId, FileKind, Part};
 use super::*;
 use crate::HistoryMessage;
 
+const ME: ValidatorIndex = ValidatorIndex(5);
 const ANSWER_BYTES: usize = 256 << 10;
 
 fn part() -> Part {
@@ -19,7 +20,7 @@ fn answer(peer: u16) -> Action {
 /// link that they got in the second half, and the longest queue in milliseconds. The round trip
 /// changes after a second.
 fn flood(bytes_per_s: u64, round_trips_ms: [u64; 2]) -> (f64, u64) {
-    let (mut uplink, mut echoes) = (Uplink::new(10), VecDeque::new());
+    let (mut uplink, mut echoes) = (Uplink::new(10, ME), VecDeque::new());
     let (mut busy_until_us, mut longest_queue_us, mut sent_bytes) = (0, 0, 0);
     for now_us in (1_000..20_000_000).step_by(1_000) {
         let (now, mut actions) = (Uptime(now_us), Vec::new());
@@ -61,7 +62,7 @@ fn c4_answers_get_much_of_any_link_and_leave_only_a_short_queue_on_it() {
 
 #[test]
 fn c4_a_modest_peer_goes_first_and_nothing_is_read_for_one_whose_answers_wait() {
-    let (mut uplink, now) = (Uplink::new(10), Uptime(1));
+    let (mut uplink, now) = (Uplink::new(10, ME), Uptime(1));
     let read = |peer| Action::Read(Read::Part { peer: ValidatorIndex(peer), part: part() });
     let mut actions = vec![answer(1), answer(1), answer(1), read(1)];
     uplink.pace(now, &mut actions, 0);
@@ -88,7 +89,7 @@ fn c4_a_modest_peer_goes_first_and_nothing_is_read_for_one_whose_answers_wait() 
 #[test]
 fn c4_a_lone_member_probes_the_guest_that_it_serves() {
     let mut actions = vec![answer(1)];
-    Uplink::new(1).pace(Uptime(1), &mut actions, 0);
+    Uplink::new(1, ValidatorIndex(0)).pace(Uptime(1), &mut actions, 0);
     assert!(matches!(
         actions[1],
         Action::Send { to: Recipients::One(ValidatorIndex(1)), message: Message::Uplink(_) }
@@ -103,9 +104,55 @@ fn c4_a_route_that_has_become_longer_is_no_queue() {
 
 #[test]
 fn c4_refusals_do_not_pile_up_behind_a_full_window() {
-    let (mut uplink, mut actions) = (Uplink::new(10), vec![answer(1), answer(1)]);
+    let (mut uplink, mut actions) = (Uplink::new(10, ME), vec![answer(1), answer(1)]);
     let refusal = |_| Action::send_to(ValidatorIndex(1), HistoryMessage::Part(part(), None));
     actions.extend((0..1_000).map(refusal));
     uplink.pace(Uptime(1), &mut actions, 0);
     assert_eq!(uplink.waiting_answers, LONGEST_LINE - 2);
+}
+
+/// Sends a full round among 100, lets those of its probe's recipients echo that `do_echo`, the lowest
+/// first, and gives the recipients.
+fn probed(uplink: &mut Uplink, round: u64, do_echo: impl Fn(u16) -> bool) -> Vec<u16> {
+    let (now, mut actions) = (Uptime(2_000_000 * (round + 1)), vec![answer(1)]);
+    uplink.window_bytes = 0;
+    uplink.pace(now, &mut actions, 0);
+    let Some(Action::Send { to, message: Message::Uplink(_) }) = actions.pop() else {
+        panic!("no probe");
+    };
+    let peers = to.resolve(ME, 100);
+    for &peer in peers.iter().filter(|it| do_echo(it.0)) {
+        let echoed_at = now + Duration::from_millis(20);
+        uplink.on_message(echoed_at, peer, UplinkMessage::Echo(now), &mut actions);
+    }
+    peers.iter().map(|it| it.0).collect()
+}
+
+#[test]
+fn c4_a_reader_cannot_make_a_large_committee_probe_all_to_all() {
+    let mut uplink = Uplink::new(100, ME);
+    assert_eq!(probed(&mut uplink, 0, |_| true).len(), 99);
+    for round in 1..100 {
+        let peers = probed(&mut uplink, round, |_| true);
+        assert!(peers.len() == 9 && peers.contains(&0), "{peers:?}");
+    }
+}
+
+#[test]
+fn c4_a_third_that_echoes_first_cannot_keep_the_probes_to_itself() {
+    let thirds: [fn(u16) -> bool; 2] = [|it| it < 33, |it| it % 3 == 1];
+    for is_liar in thirds {
+        let mut uplink = Uplink::new(100, ME);
+        let is_kept = |&round: &u64| probed(&mut uplink, round, is_liar).into_iter().all(is_liar);
+        assert!((0..1_000).filter(is_kept).count() <= 1);
+    }
+}
+
+#[test]
+fn c4_all_are_probed_again_after_a_probe_is_lost() {
+    let mut uplink = Uplink::new(100, ME);
+    probed(&mut uplink, 0, |_| true);
+    probed(&mut uplink, 1, |_| false);
+    assert_eq!(probed(&mut uplink, 2, |it| it == 77).len(), 99);
+    assert!(probed(&mut uplink, 3, |it| it == 77).contains(&77));
 }

@@ -64,7 +64,7 @@ impl Validator {
             slices: history::SliceRelay::new(&committee, me),
             history_server: history::Server::new(&committee, restored.carryover.drawn.clone()),
             results: results::Collector::new(committee.clone(), me, executed.height),
-            uplink: Uplink::new(committee.size()),
+            uplink: Uplink::new(committee.size(), me),
             results_server: results::Server::new(),
             seals: seals::Collector::new(committee.clone(), me, restored.sealed.clone()),
             wholeness: history::Wholeness::new(
