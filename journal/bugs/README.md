@@ -689,6 +689,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [unloss-4: a backup gave void receipts while its signer was away](unloss-4-void-receipts-while-the-signer-is-away.md)
 - [verdict-1: `audit --config` failed a healthy member after a kill](verdict-1-a-kill-before-the-seal-is-archived.md)
 - [verdict-2: step 4 of the upgrade advised a second signer](verdict-2-advice-to-start-a-second-signer.md)
+- [verdict-3: coded reads waited 8 s for members that had died](verdict-3-coded-reads-wait-for-the-dead.md)
+- [tally-1: a restored data folder ignored its own archive](tally-1-a-restored-folder-ignores-its-archive.md)
 - [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
 - [vetoes-2: the connector's migration was quadratic on PostgreSQL](vetoes-2-a-quadratic-migration.md)
 - [vetoes-4: the gateway read the debits for each invalid transaction](vetoes-4-a-reading-for-each-invalid-transaction.md)

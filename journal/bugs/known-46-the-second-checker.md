@@ -28,9 +28,9 @@ The first run, at b4721a98, failed in the new step for coding, and nowhere else.
 1. It demanded that all copies go. That was wrong: chunks after the newest archived checkpoint stay whole. 24 of 33 went. The step now demands that some go.
 2. **Two whole validators answered `behind` for about 4 s, in the middle of the coded log.** Five of seven members ran, which have enough pieces (W19). The logs that they then gave were right.
    We guessed that the leader had been killed, and added a wait of 10 s. The validators' logs showed that it lived, so the wait is gone again, since it could hide the fault.
-   The cause is not known. It began 5 s after two members were killed, so requests to those may have waited to count as lost (`pieces/holders.rs`).
+   [verdict-3](verdict-3-coded-reads-wait-for-the-dead.md) gives the same symptom, and is mended.
 
-So that step runs only with `--coded`, and has not yet passed in its present form. The second run still had the wait, and got no `behind`.
+That step runs only with `--coded`. It passed at a33a3976. The second run still had the wait, and got no `behind`.
 
 That run showed a mistake in the model, which the copy has too. A firm removed its policy, and then came a change that two of the policy's keys had signed.
 The ledger said `wrong_key`, since the second key no longer counted. The model looked only at the first. We corrected it, and judged the same record again.

@@ -125,7 +125,7 @@ def main():
     parser.add_argument("--validators", type=int, default=7, help="7 or more")
     parser.add_argument("--rate", type=int, default=500, help="new transfers a second")
     parser.add_argument("--seed", type=int, default=1, help="of the wallets and the orders")
-    # Off because the product fails it: see journal/bugs/known-46-the-second-checker.md.
+    # Off because it adds a minute or two: see journal/bugs/known-46-the-second-checker.md.
     # Turn it on after any change to coded reads.
     parser.add_argument("--coded", action="store_true", help="also read the log back from pieces")
     parser.add_argument("--keep", action="store_true", help="keep the folder of a run that passes")

@@ -1,6 +1,6 @@
 //! The archive at a start and at a stop.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -40,6 +40,18 @@ pub(crate) struct Archiving {
     founders: Arc<Committee>,
     /// Why the start could not take up all that the archive holds.
     failed_rebuild: OnceLock<String>,
+    /// Whether another start would take up the archive, if the folder proves to be behind the mark.
+    pub is_in_reserve: AtomicBool,
+}
+
+/// When a folder that has votes takes up the archive. It may have been restored (A3).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Refill {
+    /// The folder is current, or the archive may hold what an accepted loss has undone.
+    Never,
+    /// At the next start, if peers do not help.
+    Later,
+    Now,
 }
 
 impl Archiving {
@@ -123,6 +135,7 @@ impl Archiving {
             store: store.clone(),
             founders,
             failed_rebuild: OnceLock::new(),
+            is_in_reserve: AtomicBool::new(false),
         })
     }
 
@@ -131,9 +144,12 @@ impl Archiving {
         &self,
         identity: &Identity,
         opening: &OpeningFile,
+        refill: Refill,
     ) -> Result<Replica, Error> {
         let (store, history, founders) =
             (self.store.clone(), self.history.clone(), self.founders.clone());
+        self.is_in_reserve.store(refill == Refill::Later && !is_rebuild(&store), Relaxed);
+        let take_up = if refill == Refill::Now { take_up_all } else { take_up };
         let is_taken_up = match take_up(&store, history.table(), &self.archive, founders.clone()) {
             Err(error) if !error.is_fatal() => {
                 tracing::error!(%error, "cannot rebuild from the archive; the next start tries again");

@@ -44,6 +44,12 @@ impl Keeper {
         self.shared.has_missed_archive.store(!is_first_try, Relaxed);
     }
 
+    /// Says whether the folder is behind the mark, after a start that has not taken up the archive. If
+    /// that has more, and peers do not help, the validator starts again.
+    pub fn set_may_be_restored(&self, may_be_restored: bool) {
+        self.shared.may_be_restored.store(may_be_restored, Relaxed);
+    }
+
     /// Says that the validator has caught up, and so needs nothing that its start did without.
     pub fn on_caught_up(&self) {
         self.shared.has_passed_over_archive.store(false, Relaxed);

@@ -67,6 +67,8 @@ pub(crate) struct Shared {
     pub has_passed_over_archive: AtomicBool,
     /// The same, but it has waited, and in vain.
     pub has_missed_archive: AtomicBool,
+    /// The folder is behind the mark, and the start has not asked the archive for the rest.
+    pub may_be_restored: AtomicBool,
     /// The members that vote make no quorum without this one.
     pub is_needed_for_quorum: AtomicBool,
     /// A join has long come no closer to its end.

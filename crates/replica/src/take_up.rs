@@ -56,6 +56,7 @@ pub fn take_up_all(
     if let Some(lack) = archive.inventory()?.lacks.first() {
         tracing::error!(%lack, "the archive lacks something, so the rebuild may need peers");
     }
+    let committed = store.last_commit_height()?;
     let epochs = take_handovers(store, archive, founders)?;
     let endings = archive.endings_up_to(store.epoch())?;
     let (named, votes, bridged, spoiled, is_unsure) = Default::default();
@@ -72,11 +73,12 @@ pub fn take_up_all(
     }
     let root = folder.epochs.newest().root();
     unless_spoiled(folder.take_unsealed_chunks((root.height, root.digest)))?;
-    folder.take_endings(&endings)?;
+    let gained = folder.take_endings(&endings)?.filter(|&it| Some(it) > committed);
     store.sync()?;
-    // An ending's votes must not replace newer ones.
+    // An ending's votes must not replace newer ones. It has none for the blocks that it commits.
     let newest = |votes: &[VotingEntry]| votes.iter().map(|it| (it.epoch, it.keep_until)).max();
-    if newest(&folder.votes) > newest(&store.votes()?) {
+    let archived = newest(&folder.votes).map(|it| (it.0, it.1.max(gained.unwrap_or_default())));
+    if archived > newest(&store.votes()?) {
         store.open_voting_log()?.0.append(folder.votes)?;
     }
     Ok(folder.spoiled)
@@ -135,7 +137,8 @@ impl Folder<'_> {
     }
 
     /// An ending may be short of blocks, batches or votes, and must not hide one that has them.
-    fn take_endings(&mut self, endings: &[(Height, String)]) -> Result<(), Error> {
+    /// Returns the height of the furthest that is of this log.
+    fn take_endings(&mut self, endings: &[(Height, String)]) -> Result<Option<Height>, Error> {
         let reached = self.last_cut().0.max(self.store.checkpoints()?.pop().unwrap_or_default());
         let mut taken = None;
         for (height, name) in endings.iter().filter(|(height, _)| *height >= reached) {
@@ -151,7 +154,7 @@ impl Folder<'_> {
                 self.spoiled.push(name.clone());
             }
         }
-        Ok(())
+        Ok(taken)
     }
 
     fn is_complete(&self) -> bool {

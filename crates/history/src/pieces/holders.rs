@@ -99,7 +99,12 @@ impl Holders {
     pub fn standing(&self, member: usize, lane: usize) -> Standing {
         let holder = &self.members[member];
         let owed = holder.lanes[lane].owed.as_ref();
-        let is_late = owed.is_some_and(|it| it.since + self.late_after[lane] <= self.now);
+        // Only repair reads the longest stripes. A client cannot wait longer because repair was slow.
+        let late_after = |it: &Owed| match it.request.stripe.level {
+            Stripe::MAX_LEVEL => self.late_after[lane],
+            _ => *LATE_AFTER[lane].start(),
+        };
+        let is_late = owed.is_some_and(|it| it.since + late_after(it) <= self.now);
         let Lane { delay, was_of_use, .. } = holder.lanes[lane];
         match delay {
             _ if self.now < holder.banned_until => Standing::Banned,

@@ -162,6 +162,8 @@ struct World<'a> {
     answers: Vec<(Duration, ValidatorIndex, SliceRequest, Vec<Slice>)>,
     now: Duration,
     received_bytes: usize,
+    /// Added to every answer's delay.
+    slowness: Duration,
 }
 
 impl<'a> World<'a> {
@@ -172,8 +174,18 @@ impl<'a> World<'a> {
         let (gatherer, lies) = (Arc::<Gatherer>::default(), lies.into_iter().collect());
         let held = Vec::from_iter((0..100).map(|it| PieceSet::from_iter([it])));
         gatherer.set_deal(&held);
-        let (answers, now, received_bytes) = Default::default();
-        Self { gatherer, archives, held, lies, asked: [0; 100], answers, now, received_bytes }
+        let (answers, now, received_bytes, slowness) = Default::default();
+        Self {
+            gatherer,
+            archives,
+            held,
+            lies,
+            asked: [0; 100],
+            answers,
+            now,
+            received_bytes,
+            slowness,
+        }
     }
 
     fn archives(ids: &[FileId], bytes: &[u8]) -> BTreeMap<FileId, [Archive; 2]> {
@@ -234,7 +246,8 @@ impl<'a> World<'a> {
             _ => {}
         }
         self.received_bytes += codec::encoded_size(&(request, &slices));
-        self.answers.push((self.now + Duration::from_millis(delay_ms), member, request, slices));
+        let due = self.now + self.slowness + Duration::from_millis(delay_ms);
+        self.answers.push((due, member, request, slices));
     }
 }
 
@@ -299,6 +312,31 @@ fn w19_one_page_comes_from_one_member_and_a_whole_chunk_costs_about_its_size() {
             world.received_bytes
         );
     }
+}
+
+/// A validator's reads give up after 4 s.
+#[test]
+fn w19_a_slow_refill_does_not_make_a_client_wait_longer_for_members_that_have_died() {
+    let (id, bytes) = noise(3_000);
+    let later = FileId { number: CutNumber(1), ..id };
+    let archives = World::archives(&[id, later], &bytes);
+    let mut world = World::new(&archives, []);
+    world.slowness = Duration::from_millis(3_500);
+    let pages = world.gatherer.pages(id, Reach::Whole);
+    world.run(|| pages.read(0..5_000_000)).unwrap();
+    // The answers that it no longer needs come too.
+    while !world.answers.is_empty() {
+        let has_waited = std::cell::Cell::new(false);
+        world.run(|| {
+            has_waited.replace(true).then_some(()).ok_or(Error::Unavailable(String::new()))
+        });
+    }
+
+    (world.slowness, world.lies) =
+        (Duration::ZERO, (0..33).map(|it| (it * 3, Lie::Stall)).collect());
+    let (pages, began) = (world.gatherer.pages(later, Reach::Ahead), world.now);
+    world.run(|| pages.read(0..100)).unwrap();
+    assert!(world.now - began < Duration::from_secs(4), "{:?}", world.now - began);
 }
 
 #[test]

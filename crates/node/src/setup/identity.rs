@@ -6,7 +6,8 @@ use std::sync::Arc;
 use tidewater_protocol::{
     Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
 };
-use tidewater_signer::Caller;
+use tidewater_replica::Replica;
+use tidewater_signer::{Caller, Reply, Request};
 use tidewater_storage::Store;
 use tidewater_storage::disk::Objects;
 
@@ -16,6 +17,8 @@ use super::keyring::Keyring;
 use super::{Custody, NodeConfig, ValidatorKeys};
 use crate::NodeError;
 use crate::accepted_loss::{AcceptedLoss, Archived, LateRecall};
+use crate::archiving::Refill;
+use crate::incomplete::voting_record;
 use crate::loss::{highest_rank, newest_date};
 
 /// Genesis and this validator's keys, which last through every epoch.
@@ -113,6 +116,23 @@ impl Identity {
         let archived = archived.filter(|it| it.holds_in(&seat));
         let late = LateRecall::new(seat, archived.clone().or(self.loss.clone()));
         Ok((Recalled { loss: archived, is_damaged }, (!is_damaged).then_some(late)))
+    }
+
+    /// What the start does about an archive that may go further than the folder.
+    pub(crate) fn refill(&self, recalled: &Recalled, store: &Store, custody: &Custody) -> Refill {
+        if recalled.loss.is_some() || recalled.is_damaged {
+            return Refill::Never;
+        } else if !Replica::has_given_up_on_peers(store) {
+            return Refill::Later;
+        }
+        let reply =
+            custody.call(self.founders.network(), &self.seat_of(store).keys, &Request::Status);
+        let Ok(Ok(mark)) = reply.map(Reply::into_mark) else { return Refill::Later };
+        let newest = store.votes().into_iter().flatten().rfind(|it| it.epoch == mark.epoch);
+        let reach = newest.map(|it| voting_record(&it).sync_info.reach());
+        let is_current =
+            store.epoch() > mark.epoch || reach.is_some_and(|it| it.covers(mark.reach));
+        if is_current { Refill::Never } else { Refill::Now }
     }
 
     /// Goes by the loss that was `recalled`, unless the folder may hold what that has undone.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tidewater_client::{LogQuery, Lookup};
-use tidewater_node::{Hooks, accept_loss};
+use tidewater_node::{Hooks, NodeError, accept_loss};
 use tidewater_protocol::{AddedParameter, LogEntry, Parameters, Position, TransferOrder};
 
 use crate::harness::{Testnet, now, payer, wait_until};
@@ -243,4 +243,35 @@ fn a3_a_loss_that_is_accepted_on_a_restored_folder_gives_up_nothing_that_is_arch
     }
     testnet.start_the_rest();
     assert_goes_on_after(&testnet, 0, &paid);
+}
+
+#[test]
+fn a3_restored_folders_take_up_their_archives_if_no_peer_has_more() {
+    let mut testnet = Testnet::write_with_small_cuts(4);
+    let pay = |testnet: &Testnet| {
+        let transfer = testnet.transfer();
+        (0..3).for_each(|index| wait_until("it is paid", || testnet.pay(index, &transfer).is_ok()));
+        transfer
+    };
+    let folders = [0, 1, 2].map(|index| testnet.configs[index].data.clone());
+    testnet.start_the_rest();
+    pay(&testnet);
+    (0..4).for_each(|index| testnet.stop(index));
+    folders.iter().for_each(|it| crate::forgetting::copy_folder(it, &it.with_extension("backup")));
+    testnet.start_the_rest();
+    let paid = Vec::from_iter((0..5).map(|_| pay(&testnet)));
+    (0..4).for_each(|index| testnet.stop(index));
+    for (index, folder) in folders.iter().enumerate() {
+        fs::remove_dir_all(folder).unwrap();
+        fs::rename(folder.with_extension("backup"), folder).unwrap();
+        testnet.start(index, Hooks::default());
+    }
+    for index in 0..3 {
+        let patience = async { tokio::time::sleep(Duration::from_secs(60)).await };
+        let ending = testnet.nodes[index].take().unwrap().run_until(patience);
+        assert!(matches!(ending, Err(NodeError::Restart)), "it waits for ever: {ending:?}");
+    }
+    (0..3).for_each(|index| testnet.start(index, Hooks::default()));
+    pay(&testnet);
+    wait_until("it has every receipt", || paid.iter().all(|it| testnet.pay(0, it).is_ok()));
 }

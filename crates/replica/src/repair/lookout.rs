@@ -29,16 +29,18 @@ impl Lookout {
             self.retry_at = Some(now);
         }
         let has_missed = shared.has_missed_archive.load(Relaxed);
+        let has_passed_over = shared.has_passed_over_archive.load(Relaxed);
         let is_due = match has_missed {
             true => stands_still || self.retry_at.is_none(),
-            false => stands_still && shared.has_passed_over_archive.load(Relaxed),
+            false => stands_still && (has_passed_over || shared.may_be_restored.load(Relaxed)),
         };
         let Some(archive) = shared.archive().filter(|_| is_due && self.look_at <= now) else {
             return false;
         };
         self.look_at = now + INTERVAL;
         if !has_missed {
-            return is_in_reach(archive);
+            return is_in_reach(archive)
+                && (has_passed_over || leads_further(archive, shared).unwrap_or(false));
         }
         self.has_just_read = true;
         let is_well = is_in_reach(archive) && read_newest_objects(archive).is_ok();
@@ -53,6 +55,12 @@ impl Lookout {
 /// A bare mount point answers too, but has neither a seal nor the marker.
 fn is_in_reach(archive: &Archive) -> bool {
     archive.seals().is_ok_and(|mut seals| seals.next().is_some() || archive.is_marked())
+}
+
+fn leads_further(archive: &Archive, shared: &Shared) -> Result<bool, Error> {
+    let sealed = archive.seals()?.next().transpose()?.map(|(cut, _)| cut);
+    Ok(sealed > shared.store.newest_seal().map(|it| it.statement.seal.cut)
+        || archive.endings()?.iter().any(|(height, _)| *height > shared.executed_height()))
 }
 
 /// Reads may fail while listings work.

@@ -1,0 +1,15 @@
+# tally-1: a restored data folder ignored its own archive
+
+**Found by** a check of the promises from outside.
+
+**How it showed.** After clean stops, three or four members put older data folders back. All said `forgot` for good, although every archive was complete. Empty folders would have paid within 2 s.
+
+**Cause.** Only a folder without votes took up its archive. And an ending's votes counted as newer only by the blocks that they hold, which is none after a quiet stop.
+
+**Fix (A3).** A validator that is behind its mark, and stands still for 20 s, restarts if its archive leads further. That start takes up the archive. An ending's votes also count as newer if it commits more than the folder has committed or voted for.
+
+We weighed taking up the archive at the first start. That changes every ordinary restore, which peers mend at once. In the epoch of an accepted loss it is still left to `accept-loss`, since the archive may hold undone blocks (H12).
+
+**Test.** `a3_restored_folders_take_up_their_archives_if_no_peer_has_more`.
+
+**Cost.** Such a network waits about 21 s.
