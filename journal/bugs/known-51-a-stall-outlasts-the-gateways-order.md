@@ -16,4 +16,5 @@ We later stopped 17 of the tests together with their validators, five times for 
 
 We then ran all Java and Python tests together on three cores, beside up to eleven other networks. No order's expiry failed a test.
 Python's 287 and the Java client's passed, and 90 of the gateway's 91. One case of `eachOfThousandsIsPaidOnceAcrossKillsALostOutboxAndSeveralCopies` passed its limit of five minutes while its three copies ran.
-We take that for lack of CPU, since each expired order costs f+1 signature checks, but did not trace it. The limit is unchanged.
+With its validators on one shared core, that case timed out again, and the other passed in 276 s. In each of six thread dumps, over 100 threads were waiting for a look-up, with over 400 questions queued.
+The JVM used three quarters of the core. So the look-ups of 3,000 repeats by three copies lack CPU, and we saw no deadlock. The limit is unchanged.

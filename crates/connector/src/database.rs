@@ -1,6 +1,7 @@
 //! SQLite or PostgreSQL, with the same SQL. Every value is a parameter, and never part of the text.
 
 use std::io;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -13,7 +14,7 @@ use sqlx::{
 };
 use tidewater_protocol::{Digest, NetworkId, Position};
 
-use crate::{RETRY_DELAY, database_url};
+use crate::{RETRY_DELAY, database_url, stamps};
 
 /// The rows of one statement. Both databases limit its parameters.
 const ROWS_AT_ONCE: usize = 512;
@@ -57,6 +58,12 @@ pub enum StoreError {
     /// Its URL, or a variable, asks for something that would not be done.
     #[error("cannot use the database's URL: {0}")]
     Url(String),
+    /// SQLite would mix this write-ahead log with a file that has been replaced.
+    #[error(
+        "{} is left from another state of the database; if you have restored that from a backup, \
+        stop all that uses it, delete this file, and start again", .0.display()
+    )]
+    ForeignLog(PathBuf),
 }
 
 /// A connector's database. Clones share its connections.
@@ -80,6 +87,7 @@ impl Store {
         sqlx::any::install_default_drivers();
         let is_sqlite = url.starts_with("sqlite:");
         let (place, ref url) = if is_sqlite {
+            stamps::check(url)?;
             database_url::name_sqlite(url).map(|it| (it, url.into()))
         } else {
             database_url::check_postgres(url)
@@ -117,6 +125,11 @@ impl Store {
                 {
                     tracing::warn!(%error, "waiting for a database that is locked, or being restored");
                 }
+                // The next change then begins the log anew, with a stamp. A full disk must still be read.
+                Ok(()) if is_sqlite => {
+                    _ = raw_sql("PRAGMA wal_checkpoint").execute(&store.writers).await;
+                    return Ok(store);
+                }
                 ending => return ending.map(|()| store),
             }
             tokio::time::sleep(RETRY_DELAY).await;
@@ -125,20 +138,37 @@ impl Store {
 
     /// A change that is on the disk when it has been committed.
     pub(crate) async fn begin(&self) -> sqlx::Result<Transaction<'static, Any>> {
-        self.writers
-            .begin_with(if self.is_sqlite { "PRAGMA synchronous = FULL; BEGIN" } else { "BEGIN" })
-            .in_time()
-            .await
+        self.begin_with(if self.is_sqlite {
+            "PRAGMA synchronous = FULL; BEGIN IMMEDIATE"
+        } else {
+            "BEGIN"
+        })
+        .await
     }
 
     /// One that can be made again from the ledger, so no payment waits for its sync. A power cut loses
     /// it whole or not at all, and only with every later change.
     pub(crate) async fn begin_unsynced(&self) -> sqlx::Result<Transaction<'static, Any>> {
         let text = match self.is_sqlite {
-            true => "PRAGMA synchronous = NORMAL; BEGIN",
+            true => "PRAGMA synchronous = NORMAL; BEGIN IMMEDIATE",
             false => "BEGIN; SET LOCAL synchronous_commit = off",
         };
-        self.writers.begin_with(text).in_time().await
+        self.begin_with(text).await
+    }
+
+    /// A change of one statement.
+    pub(crate) async fn write(&self, statement: Statement) -> sqlx::Result<()> {
+        let mut change = self.begin().await?;
+        statement.execute(&mut *change).in_time().await?;
+        change.commit().in_time().await
+    }
+
+    async fn begin_with(&self, text: &'static str) -> sqlx::Result<Transaction<'static, Any>> {
+        let mut change = self.writers.begin_with(text).in_time().await?;
+        if self.is_sqlite {
+            stamps::stamp(&mut change).in_time().await?;
+        }
+        Ok(change)
     }
 }
 

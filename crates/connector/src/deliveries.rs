@@ -25,7 +25,7 @@ impl Store {
                 let insert = query(
                     "INSERT INTO webhooks SELECT $1, last_delivered, 0 FROM feed WHERE true ON CONFLICT (name) DO NOTHING",
                 );
-                insert.bind(name.to_string()).execute(&self.writers).in_time().await?;
+                self.write(insert.bind(name.to_string())).await?;
                 select().fetch_one(&self.readers).in_time().await?
             }
         };
@@ -45,6 +45,6 @@ impl Store {
         );
         let update =
             update.bind(last).bind(name.to_string()).bind(before.last).bind(before.rewinds);
-        update.execute(&self.writers).in_time().await.map(drop)
+        self.write(update).await
     }
 }

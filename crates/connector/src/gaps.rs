@@ -37,7 +37,7 @@ impl Store {
     pub(crate) async fn note_rereading(&self, position: Position) -> sqlx::Result<()> {
         let update =
             query("UPDATE feed SET missed_from = NULL, doubted_until = 0 WHERE missed_from >= $1");
-        update.bind(position.0.cast_signed()).execute(&self.writers).in_time().await.map(drop)
+        self.write(update.bind(position.0.cast_signed())).await
     }
 
     /// Whether the feed has passed this entry's number since it first watched a wallet, and has not filed it.

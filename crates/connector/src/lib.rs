@@ -32,6 +32,7 @@ mod refiling;
 mod schema;
 mod sidecar;
 mod spellings;
+mod stamps;
 mod store;
 mod survey;
 mod vetoes;
