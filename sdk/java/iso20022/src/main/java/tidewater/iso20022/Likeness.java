@@ -27,7 +27,13 @@ record Likeness(Bank bank) {
         || (reference.equals(copy.reference()) && copy.instruction().filter(it -> memos.isOf(it, memo)).isPresent());
   }
 
-  /** The same, whatever its ids and its date. */
+  /** The same, or with its names and text in other letters. */
+  boolean mayBeOf(Copy copy, String reference, Bytes memo) {
+    return isOf(copy, reference, memo)
+        || (bank.memos().mayBeTransliterated(copy, reference, memo) && namesItsBank(copy, reference, memo));
+  }
+
+  /** Whether it has the memo's terms, whatever its ids and its date. */
   boolean hasTermsOf(Copy copy, String reference, Bytes memo) {
     return bank.memos().agreesButForBankAndId(copy, reference, memo) && namesItsBank(copy, reference, memo);
   }
@@ -52,7 +58,8 @@ record Likeness(Bank bank) {
       return Optional.of("this UETR was paid to a bank of another name; list CdtrAgt in the settings");
     }
     return Optional.of("this UETR was paid with other names or text; spell them as then, or give it a new UETR")
-        .filter(it -> bank.memos().mayDifferOnlyInSpelling(copy, paid.memo()));
+        .filter(it -> bank.memos().mayDifferOnlyInSpelling(copy, paid.memo())
+            || bank.memos().mayBeTransliterated(copy, copy.reference(), paid.memo()));
   }
 
   /** By any name that the transaction or the settings give it. */

@@ -40,6 +40,8 @@ final class Memo {
   private static final int ID_PLACE = 8;
   private static final int INSTRUCTED_PLACE = 12;
   private static final Set<Integer> BIC_AND_TEXT_PLACES = Set.of(BIC_PLACE, 4, 6, 9, 10, 11);
+  /** The place of a short hash with which a memo begins if a name or a text is not all ASCII. */
+  private static final int OTHER_LETTERS = -1;
   private static final Pattern OFFSET = Pattern.compile("(?<=\n[0-9-]{10})(Z|[+-][0-9:]{5})\\z");
 
   private final ThreadLocal<Mac> macs;
@@ -55,7 +57,16 @@ final class Memo {
     Instruction it = copy.instruction().orElseThrow();
     List<String> terms = it.withBic(Bic.of(it.creditorBic())).termsAndPurpose();
     var folded = IntStream.range(0, terms.size()).mapToObj(at -> folded(at, terms.get(at)));
-    return copy.ids().after(hashes(it.normalized(), folded.toList()));
+    byte[] memo = hashes(it.normalized(), folded.toList()).toArray();
+    if (hasOtherLetters(copy)) {
+      System.arraycopy(tag(it.uetr(), OTHER_LETTERS, ""), 0, memo, 0, TAG_BYTES);
+    }
+    return copy.ids().after(Bytes.of(memo));
+  }
+
+  private static boolean hasOtherLetters(Copy copy) {
+    List<List<String>> terms = copy.terms();
+    return !BIC_AND_TEXT_PLACES.stream().flatMap(at -> terms.get(at).stream()).allMatch(Spelling::isAscii);
   }
 
   /** The memo without ids, as earlier releases made it. */
@@ -110,7 +121,7 @@ final class Memo {
   /** Only a transaction with the same terms has one of these too. They cover no term that has several spellings. */
   Ids withTerms(Ids ids, Instruction it) {
     List<String> terms = it.termsAndPurpose();
-    var places = IntStream.range(0, terms.size()).filter(at -> at != BIC_PLACE && at != ID_PLACE && at != INSTRUCTED_PLACE);
+    var places = IntStream.range(0, terms.size()).filter(at -> !BIC_AND_TEXT_PLACES.contains(at) && at != ID_PLACE && at != INSTRUCTED_PLACE);
     List<String> folded = places.mapToObj(at -> folded(at, terms.get(at))).toList();
     return ids.map(id -> Bytes.of(hash(id, folded)));
   }
@@ -162,6 +173,12 @@ final class Memo {
   /** A memo without ids has hashed names and free text in a spelling that cannot be worked out. */
   boolean mayDifferOnlyInSpelling(Copy copy, Bytes memo) {
     return memo.size() < FULL_BYTES && agreesButFor(BIC_AND_TEXT_PLACES, copy, copy.reference(), memo);
+  }
+
+  /** On its way, a letter beyond ASCII may be replaced by anything: ü by ue, ł by l, or я by ya. */
+  boolean mayBeTransliterated(Copy copy, String reference, Bytes memo) {
+    return (hasOtherLetters(copy) || holds(memo, 0, tag(reference, OTHER_LETTERS, "")))
+        && agreesButFor(BIC_AND_TEXT_PLACES, copy, reference, memo);
   }
 
   private boolean agreesButFor(Set<Integer> places, Copy copy, String reference, Bytes memo) {

@@ -20,11 +20,14 @@ final class Spelling {
 
   private Spelling() {}
 
+  static boolean isAscii(String text) {
+    return text.chars().allMatch(it -> it < 0x80);
+  }
+
   /** For an id, in which capitals count. */
   static String plain(String text) {
-    boolean isAscii = text.chars().allMatch(it -> it < 0x80);
     String visible =
-        isAscii ? text : Normalizer.normalize(INVISIBLE.matcher(reread(text)).replaceAll(""), Normalizer.Form.NFC);
+        isAscii(text) ? text : Normalizer.normalize(INVISIBLE.matcher(reread(text)).replaceAll(""), Normalizer.Form.NFC);
     return SPACES.matcher(visible).replaceAll(" ").strip();
   }
 

@@ -127,14 +127,14 @@ final class Twins {
     var likeness = new Likeness(bank);
     boolean hidesTerms = !it.sum().equals(Entry.VETO) && !bank.memos().hasMade(it.reference(), it.currency(), it.memo());
     if (Ids.in(it.memo()).isPresent()) {
-      return twin.filter(why -> mayRepeat && (hidesTerms || likeness.isOf(copy, it.reference(), it.memo())));
+      return twin.filter(why -> mayRepeat && (hidesTerms || likeness.mayBeOf(copy, it.reference(), it.memo())));
     }
     // Its ids show only in its reference, and in one hash of its EndToEndId and, without a UETR, its date.
     if (!(mayRepeat || Instruction.standIns(copy.transaction(), "PmtId/TxId").contains(it.reference()))
-        || !(hidesTerms || likeness.hasTermsOf(copy, it.reference(), it.memo()))) {
+        || !(hidesTerms || likeness.hasTermsOf(copy, it.reference(), it.memo()) || likeness.mayBeOf(copy, it.reference(), it.memo()))) {
       return Optional.empty();
     } else if (Instruction.standIns(copy.transaction(), ID_PATHS).contains(it.reference())
-        || likeness.isOf(copy, it.reference(), it.memo())) {
+        || likeness.mayBeOf(copy, it.reference(), it.memo())) {
       return twin;
     }
     return Optional.of("an older gateway had these details; give it its old ids or, if it is new, a later date or other RmtInf")
