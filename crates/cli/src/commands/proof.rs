@@ -120,9 +120,9 @@ impl Verify {
             let then = SavedHandovers::up_to(&epochs, proof.epoch());
             epochs = Epochs::assume(epochs.first().clone(), then.handovers);
             verdict = proof.clone().verify(&epochs);
-            if verdict.is_ok() {
-                self.check_in_log(&proof).await?;
-            }
+        }
+        if verdict.is_ok() && self.received.is_some() {
+            self.check_in_log(&proof).await?;
         }
         match verdict {
             Ok(proven) => show(proven, self.csv, epochs.newest(), output),

@@ -167,6 +167,7 @@ fn a_kept_proof_counts_only_if_the_log_still_has_each_of_its_blocks() {
     let mut mixed = read("sound");
     mixed["movements"] = read("undone")["movements"].take();
     folder.write("mixed", mixed.to_string());
+    folder.run("verify undone --received 2999-01-01").assert_fails_with("accepted a loss");
     crate::withdrawals::amend(&folder, "change", "--set max_deadline_ahead_ms=50000");
     assert_eq!(folder.run("governance wait change").code, 0);
     let received = sound["until"].as_str().unwrap();
