@@ -595,6 +595,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [cashier-4: a SQLite backup was opened under the old write-ahead log](cashier-4-a-backup-under-a-stale-log.md)
 - [cashier-3: the gateway paid `Michał` again as `Michal` (open in part)](cashier-3-a-name-in-other-letters.md)
 - [payback-5: `verify --received` passed an undone proof until it knew a later handover](payback-5-a-loss-before-any-handover.md)
+- [payback-3: a fee hid the plain payment after it (open in part)](payback-3-a-fee-hides-a-plain-payment.md)
 - [recheck-1: `pay-file` paid `2027-02` again as `Mon-01-Feb-2027`](recheck-1-a-month-as-a-number-and-a-word.md)
 - [recheck-2: `pay-file` paid a month of two words again](recheck-2-a-month-of-two-words.md)
 - [record-1: one slow clock dated payments back into an outage](record-1-one-slow-clock-dates-payments-back.md)

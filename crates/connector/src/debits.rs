@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use sqlx::{AnyConnection, query, query_as, query_scalar};
+use sqlx::{AnyConnection, Row, query, query_as, query_scalar};
 use tidewater_client::{Cursor, Cursors, DebitReading, Outbox, Stretch};
 use tidewater_protocol::{
     DebitCount, Digest, Height, Outcome, Reference, Timestamp, Transfer, TransferId, WalletId,
@@ -102,27 +102,23 @@ async fn paid_among(
 ) -> sqlx::Result<HashMap<Reference, TransferId>> {
     let select =
         "SELECT reference, id FROM other_debits WHERE reference IN (ROWS) GROUP BY reference";
-    ids_among(reader, select, all).await
+    let rows = for_rows(reader, select, all, 1, |to, it| to.bind(it.0.to_vec())).await?;
+    rows.iter().map(|it| Ok((Reference(bytes_in(it, 0)?), TransferId(bytes_in(it, 1)?)))).collect()
 }
 
-/// For each reference, the first debit that no outbox has made.
+/// For each reference, the first debit that no outbox has made, and whether there are more.
 pub(crate) async fn find_plain(
     store: Store,
     all: Vec<Reference>,
-) -> sqlx::Result<Vec<Option<TransferId>>> {
-    let select = "SELECT reference, plain_id FROM other_debits \
+) -> sqlx::Result<Vec<Option<(TransferId, bool)>>> {
+    let select = "SELECT reference, plain_id, has_more_plain FROM other_debits \
         WHERE reference IN (ROWS) AND plain_id IS NOT NULL GROUP BY reference";
-    let found = ids_among(&mut *store.readers.acquire().await?, select, &all).await?;
+    let (mut reader, mut found) = (store.readers.acquire().await?, HashMap::new());
+    for row in for_rows(&mut reader, select, &all, 1, |to, it| to.bind(it.0.to_vec())).await? {
+        let plain = (TransferId(bytes_in(&row, 1)?), row.try_get::<i64, _>(2)? > 0);
+        found.insert(Reference(bytes_in(&row, 0)?), plain);
+    }
     Ok(all.iter().map(|it| found.get(it).copied()).collect())
-}
-
-async fn ids_among(
-    reader: &mut AnyConnection,
-    select: &'static str,
-    all: &[Reference],
-) -> sqlx::Result<HashMap<Reference, TransferId>> {
-    let rows = for_rows(reader, select, all, 1, |to, it| to.bind(it.0.to_vec())).await?;
-    rows.iter().map(|it| Ok((Reference(bytes_in(it, 0)?), TransferId(bytes_in(it, 1)?)))).collect()
 }
 
 /// Moves the cursor of a set of wallets, unless the database has lost some of what was read. Says whether it did.
@@ -194,12 +190,13 @@ pub(crate) async fn add(
     put(update, stretch.end).execute(&mut *change).in_time().await?;
     let mut debits = Vec::from_iter(stretch.debits.iter().map(|&(reference, id)| {
         let rank = rank(id);
-        (reference, id, rank, (rank == Rank::Plain as i64).then_some(id))
+        (reference, id, rank, (rank == Rank::Plain as i64).then_some(id), false)
     }));
     // In one order for all copies, or two could wait for each other.
     debits.sort_by_key(|it| (it.0.0, -it.2));
     debits.dedup_by(|lower, kept| {
         if lower.0 == kept.0 {
+            kept.4 |= kept.3.and(lower.3).is_some();
             kept.3 = kept.3.or(lower.3);
         }
         lower.0 == kept.0
@@ -207,11 +204,20 @@ pub(crate) async fn add(
     let insert = "INSERT INTO other_debits AS kept VALUES ROWS ON CONFLICT (reference) DO UPDATE SET \
         id = CASE WHEN excluded.claims > kept.claims THEN excluded.id ELSE kept.id END, \
         claims = CASE WHEN excluded.claims > kept.claims THEN excluded.claims ELSE kept.claims END, \
-        plain_id = COALESCE(kept.plain_id, excluded.plain_id) \
-        WHERE excluded.claims > kept.claims OR (kept.plain_id IS NULL AND excluded.plain_id IS NOT NULL)";
-    for_rows(&mut change, insert, &debits, 4, |to, it| {
-        to.bind(it.0.0.to_vec()).bind(it.1.0.to_vec()).bind(it.2).bind(it.3.map(|id| id.0.to_vec()))
-    })
+        plain_id = COALESCE(kept.plain_id, excluded.plain_id), \
+        has_more_plain = CASE WHEN kept.plain_id <> excluded.plain_id THEN 1 \
+            ELSE kept.has_more_plain | excluded.has_more_plain END \
+        WHERE excluded.claims > kept.claims OR (kept.has_more_plain = 0 AND excluded.plain_id IS NOT NULL)";
+    for_rows(
+        &mut change,
+        insert,
+        &debits,
+        5,
+        |to, &(reference, id, rank, plain_id, has_more_plain)| {
+            let to = to.bind(reference.0.to_vec()).bind(id.0.to_vec()).bind(rank);
+            to.bind(plain_id.map(|it| it.0.to_vec())).bind(i64::from(has_more_plain))
+        },
+    )
     .await?;
     change.commit().in_time().await
 }

@@ -36,6 +36,8 @@ pub(crate) struct Applied {
     pub date: Timestamp,
     /// If it has paid nobody: a payment under its reference that no outbox has made. That may be a fee.
     pub plain: Option<Box<Applied>>,
+    /// Whether others have followed that one. What they have paid is not known.
+    pub has_more_plain: bool,
 }
 
 impl Applied {
@@ -46,6 +48,7 @@ impl Applied {
             position: receipt.entry().position,
             date: receipt.results.statement.date(),
             plain: None,
+            has_more_plain: false,
         }
     }
 
@@ -53,6 +56,11 @@ impl Applied {
     pub fn answer(&self, order: &Order) -> Payment {
         if let Some(plain) = self.plain.as_ref().filter(|it| it.pays_a_leg_of(order)) {
             return plain.answer(order);
+        }
+        if let Some(plain) = self.plain.as_ref().filter(|_| self.has_more_plain) {
+            let why = "several transfers have paid under this key without an outbox; \
+                see on the statement whether one of them is this payment";
+            return Payment::conflict(plain, why);
         }
         let is_repeat = order.unsigned().is_ok_and(|it| Outbox::is_repeat(&self.transfer, &it));
         match is_repeat && hold_life::is_repeat(order, &self.transfer) {
@@ -79,7 +87,7 @@ pub(crate) struct Orders {
     finding: Grouped<Name, Option<Applied>>,
     noting: Grouped<Option<Note>, ()>,
     debits: Grouped<(WalletId, Reference), Found>,
-    plain_debits: Grouped<Reference, Option<TransferId>>,
+    plain_debits: Grouped<Reference, Option<(TransferId, bool)>>,
 }
 
 impl Store {
@@ -120,11 +128,11 @@ impl Orders {
         self.finding.ask(reference.0.into()).await
     }
 
-    /// The first stored debit under this reference that no outbox has made.
+    /// The first stored debit under this reference that no outbox has made, and whether there are more.
     pub async fn plain_debit(
         &self,
         reference: Reference,
-    ) -> Result<Option<TransferId>, OutboxError> {
+    ) -> Result<Option<(TransferId, bool)>, OutboxError> {
         self.plain_debits.ask(reference).await
     }
 
@@ -287,6 +295,7 @@ async fn find_applied(store: Store, names: Vec<Name>) -> sqlx::Result<Vec<Option
                 position,
                 date,
                 plain: None,
+                has_more_plain: false,
             },
         );
     }

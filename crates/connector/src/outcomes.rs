@@ -129,10 +129,11 @@ impl Payer {
     /// Adds the payment that a rejection would hide. That is not noted, or it would count for any contents.
     async fn with_plain(&self, mut debit: Applied) -> Result<Applied, OutboxError> {
         if (debit.outcome != Outcome::Applied || gateway_code(&debit.transfer).is_some())
-            && let Some(id) = self.orders.plain_debit(debit.transfer.reference()).await?
+            && let Some((id, has_more)) =
+                self.orders.plain_debit(debit.transfer.reference()).await?
         {
             let plain = Box::pin(self.look_up(id)).await?.ok_or(ReadError::Unconfirmed)?;
-            debit.plain = Some(plain.into());
+            (debit.plain, debit.has_more_plain) = (Some(plain.into()), has_more);
         }
         Ok(debit)
     }

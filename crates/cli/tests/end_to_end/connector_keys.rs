@@ -416,15 +416,17 @@ fn beside_such_a_payment_an_order_is_answered_by_its_contents() {
     let [poor] = &empty_wallets(&folder);
     crate::feed::pay(&folder, poor, "1");
     let mut paid = vec![("BEFORE", pay_plainly(&folder, ALICE, BOB, "BEFORE"))];
-    for key in ["BEFORE", "AFTER", "FEE", "ALONE"] {
+    for key in ["BEFORE", "AFTER", "FEE", "ALONE", "TWO"] {
         let send = format!("--json send --from {poor} --to {BOB} --amount 1 --reference {key}");
         folder.run(&send).json(3);
     }
+    pay_plainly(&folder, ALICE, "localnet/wallets/carol.key", "TWO");
     let options = format!("--key {ALICE} --key {poor} --group-key {BOB} --database");
     let copy_on = |database: &str| Connector::start(&folder, &format!("{options} {database}"));
     let find = |copy: &Connector, key| copy.call(&format!("payments?reference={key}"), None).1;
     let early = [&*postgres.url, "sqlite:early?mode=rwc"].map(copy_on);
     early.iter().for_each(|it| assert_eq!(find(it, "AFTER")["status"], "rejected"));
+    pay_plainly(&folder, ALICE, BOB, "TWO");
     paid.push(("AFTER", pay_plainly(&folder, ALICE, BOB, "AFTER")));
     pay_plainly(&folder, ALICE, "localnet/wallets/carol.key", "FEE");
     let before = balance(&folder);
@@ -436,12 +438,29 @@ fn beside_such_a_payment_an_order_is_answered_by_its_contents() {
             assert_eq!((&repeat["status"], &repeat["id"]), (&json!("applied"), &json!(id)));
             assert_eq!(copy.order("payments", key, payment(&folder, poor)).0, 409);
         }
+        assert_eq!(copy.order("payments", "TWO", payment(&folder, poor)).0, 409);
         for key in ["FEE", "ALONE"] {
             assert_eq!(copy.order("payments", key, payment(&folder, poor)).1["status"], "rejected");
         }
         assert_eq!(find(&copy, "ALONE")["status"], "rejected");
     }
     assert_eq!(balance(&folder), before);
+}
+
+#[test]
+fn send_too_notices_such_a_payment_after_its_rejection() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [poor] = &empty_wallets(&folder);
+    crate::feed::pay(&folder, poor, "1");
+    let send = format!("--json send --from {poor} --to {BOB} --amount 1 --reference KEY");
+    folder.run(&send).json(3);
+    crate::feed::pay(&folder, poor, "5");
+    pay_plainly(&folder, poor, BOB, "KEY");
+    let code = folder.run(&send).code;
+    tidewater_testkit::expect_failure("payback-3", "it is rejected", || {
+        assert!(code != 3, "it is rejected")
+    });
 }
 
 #[test]
