@@ -694,6 +694,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [verdict-1: `audit --config` failed a healthy member after a kill](verdict-1-a-kill-before-the-seal-is-archived.md)
 - [verdict-2: step 4 of the upgrade advised a second signer](verdict-2-advice-to-start-a-second-signer.md)
 - [verdict-3: coded reads waited 8 s for members that had died](verdict-3-coded-reads-wait-for-the-dead.md)
+- [keeper-2: a lost mark brought an old loss back](keeper-2-a-lost-mark-revives-an-old-loss.md)
+- [keeper-1: a backup with a seal but not its chunk could not be restored](keeper-1-a-seal-without-its-chunk.md)
 - [tally-1: a restored data folder ignored its own archive](tally-1-a-restored-folder-ignores-its-archive.md)
 - [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
 - [vetoes-2: the connector's migration was quadratic on PostgreSQL](vetoes-2-a-quadratic-migration.md)

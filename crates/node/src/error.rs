@@ -98,7 +98,8 @@ pub enum NodeError {
     /// [`accept_loss`](crate::accept_loss) would give up blocks that the archive should hold.
     #[error(
         "this validator's history reaches block {0}, but a chunk of it cannot be read. Mend the \
-         archive, or copy the chunks from another member's"
+         archive, or copy the chunks from another member's. If nobody has that chunk, move the seals \
+         from its number on out of the archive for good, and restore or empty the data folder again"
     )]
     UnreadableHistory(Height),
     /// [`accept_loss_without`](crate::accept_loss_without) was given names that do not fit.

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_history::{
-    Archive, Caching, Chunk, FileId, GROUP_CUTS, Item, Shelf, Table, in_waves,
+    Archive, Caching, Chunk, FileId, FileKind, GROUP_CUTS, Item, Lack, Shelf, Table, in_waves,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Block, BlockDigest, CertifiedSeal, Commit, CommitCertificate, Committee,
@@ -53,9 +53,17 @@ pub fn take_up_all(
     archive: &Archive,
     founders: Arc<Committee>,
 ) -> Result<Vec<String>, Error> {
-    if let Some(lack) = archive.inventory()?.lacks.first() {
+    let lacks = archive.inventory()?.lacks;
+    if let Some(lack) = lacks.first() {
         tracing::error!(%lack, "the archive lacks something, so the rebuild may need peers");
     }
+    // A folder with a history of its own must not trade that for a seal which nothing leads to.
+    let has_history = !store.votes()?.is_empty();
+    let lacking = lacks.iter().filter_map(|lack| match lack {
+        Lack::File(id) if has_history && id.kind == FileKind::Chunk => Some(id.number),
+        _ => None,
+    });
+    let gap = lacking.filter(|it| it.0 >= table.count()).min();
     let committed = store.last_commit_height()?;
     let epochs = take_handovers(store, archive, founders)?;
     let endings = archive.endings_up_to(store.epoch())?;
@@ -65,7 +73,8 @@ pub fn take_up_all(
     for seal in archive.seals()?.take(MOST_TRIES) {
         let (cut, name) = seal?;
         let is_known = store.newest_seal().is_some_and(|it| it.statement.seal.cut >= cut);
-        if is_known || unless_spoiled(folder.take_seal(&name))?.is_some() {
+        let is_in_reach = gap.is_none_or(|gap| cut < gap);
+        if is_known || (is_in_reach && unless_spoiled(folder.take_seal(&name))?.is_some()) {
             break;
         }
         folder.spoiled.push(name);

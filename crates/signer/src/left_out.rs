@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Digest, Epoch, Height, Round, SignerSet, Timestamp};
 
 use crate::Keys;
-use crate::files::blame;
+use crate::files::{blame, sync_name};
 use crate::mark_file::MarkFile;
 
 /// What the validator's operator has decided.
@@ -75,6 +75,10 @@ impl LeftOutFile {
             found.ok_or_else(|| blame(&self.path)(io::Error::other(problem)))
         };
         fs::exists(&self.path)?.then(read).transpose()
+    }
+
+    pub(crate) fn remove(&self) -> io::Result<()> {
+        fs::remove_file(&self.path).and_then(|()| sync_name(&self.path))
     }
 
     pub(crate) fn write(&self, left_out: &LeftOut) -> io::Result<()> {

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ordering::{Anchor, Mark};
-use tidewater_protocol::{Digest, NetworkId, Timestamp};
+use tidewater_protocol::{Digest, Epoch, NetworkId, Timestamp};
 
 use crate::Keys;
 use crate::files::MARK_FILE;
@@ -27,6 +27,10 @@ struct Record {
 }
 
 impl Record {
+    fn lowest_epoch(&self) -> Option<Epoch> {
+        self.marks.iter().map(|(_, mark)| mark.epoch).min()
+    }
+
     fn lost(&self, loss: u64) -> Self {
         let marks = self.marks.iter().map(|(network, mark)| (*network, mark.lost(loss))).collect();
         Self { marks, ..Self::default() }
@@ -62,7 +66,9 @@ impl Marks {
         for (_, mark) in newest.marks.iter_mut().filter(|(_, mark)| mark.loss.is_some()) {
             *mark = mark.lost(loss);
         }
-        Ok(Self { file, left_out: LeftOutFile::of(folder, keys), synced, newest, loss })
+        let marks = Self { file, left_out: LeftOutFile::of(folder, keys), synced, newest, loss };
+        marks.forget_ended_loss();
+        Ok(marks)
     }
 
     /// Gives a new signer's folder the marks in `file`, which a validator wrote with the secret
@@ -146,9 +152,22 @@ impl Marks {
     pub(crate) fn sync(&mut self) -> io::Result<()> {
         if self.newest != self.synced {
             self.file.write(&self.newest)?;
-            self.synced = self.newest.clone();
+            let before = std::mem::replace(&mut self.synced, self.newest.clone());
+            if before.lowest_epoch() != self.synced.lowest_epoch() {
+                self.forget_ended_loss();
+            }
         }
         Ok(())
+    }
+
+    /// Only the mark tells that the record's epoch has ended, so the record must not outlast that mark.
+    fn forget_ended_loss(&self) {
+        if let Ok(Some(record)) = self.left_out.read()
+            && Some(record.epoch) < self.synced.lowest_epoch()
+            && let Err(error) = self.left_out.remove()
+        {
+            tracing::warn!(%error, "cannot remove the record of a loss whose epoch has ended");
+        }
     }
 }
 

@@ -486,6 +486,20 @@ fn h12_undone_blocks_stay_out_although_only_an_earlier_loss_has_a_record() {
 }
 
 #[test]
+fn h12_a_lost_mark_does_not_bring_back_a_loss_whose_epoch_has_ended() {
+    let (mut testnet, _) = after_a_loss(Testnet::write(4), 1);
+    go_on_without_member_0(&mut testnet);
+    OTHERS.into_iter().for_each(|index| _ = testnet.wait_for_handover(index, 1));
+    pay(&testnet, 1);
+    testnet.stop(1);
+    // As in a folder that was begun after that epoch.
+    fs::remove_file(testnet.configs[1].data.join("accepted-loss")).unwrap();
+    fs::remove_file(testnet.mark_path(1)).unwrap();
+    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    assert!(refusal.is_none(), "{refusal:?}");
+}
+
+#[test]
 fn h12_a_further_backup_that_turns_up_in_time_is_kept() {
     let (mut testnet, saved) = after_a_loss(of_version_5(), 5);
     accept_loss(&testnet.configs[1], testnet.genesis.hash()).unwrap();

@@ -275,3 +275,28 @@ fn a3_restored_folders_take_up_their_archives_if_no_peer_has_more() {
     pay(&testnet);
     wait_until("it has every receipt", || paid.iter().all(|it| testnet.pay(0, it).is_ok()));
 }
+
+/// A copy that passes `chunks` before a cut, and `seals` after it.
+#[test]
+fn a3_a_backup_with_a_seal_that_lacks_its_chunk_gives_back_all_before_that() {
+    let mut testnet = network(1);
+    let paid = pay(&testnet, 0, 3);
+    testnet.stop(0);
+    let (data, backup) = (testnet.configs[0].data.clone(), testnet.folder.path().join("backup"));
+    crate::forgetting::copy_folder(&data, &backup);
+    testnet.start_the_rest();
+    pay_until_all_have(&testnet, "seals");
+    stop_and_wipe_all(&mut testnet);
+    fs::rename(backup, data).unwrap();
+    let lose = |folder| fs::remove_dir_all(in_archive(&testnet, 0, folder)).unwrap();
+    ["chunks", "checkpoints", "endings"]
+        .into_iter()
+        .filter(|it| in_archive(&testnet, 0, it).exists())
+        .for_each(lose);
+    let refusal = accept(&testnet, 0).unwrap_err();
+    lose("seals");
+    accept(&testnet, 0).expect("the refusal has left the folder as it was");
+    assert!(refusal.contains("seals/"), "{refusal}");
+    testnet.start_the_rest();
+    assert_goes_on_after(&testnet, 0, &paid);
+}
