@@ -15,7 +15,7 @@ The simulator's burst, slow disks, long interval and small quota pass [the resto
 
 **What is left.**
 
-- An outbox sends until the deadline and says nothing before, since it may not say "not paid" of an order that can take effect. No test marks that part.
+- An outbox sends until the deadline and says nothing before, since it may not say "not paid" of an order that can take effect. Python's `test_f16_an_outbox_tells_of_an_overload_before_the_deadline` marks that part. A fix needs a new call in each SDK, and we have not tried one.
 - A pause in receipts starts the 15 s again. At first only one of 10 s did. But then `handovers-crashes` with 100 processes had 2,588 transfers refused just before their turn, where all had been acked.
   With 5 s, the marked seed below has a transfer wait 33 s untold. A count that stops in a pause and goes on after it might serve both. We have not tried it.
 - A refusal carries nothing. When that seed passed, with the pause of 10 s, 38% of its transfers were acked, at a median of 22 s.

@@ -29,3 +29,38 @@ A validator that was blamed falsely now gets transfers only if it is preferred, 
 We left the copies out: 33 clients would send them at once, just where the machine has no CPU to spare. We also tried trusting probed validators with 1,024 repeats, but the model does not show the loss that this would prevent. A trace of real attempts is the next step.
 
 **Mark.** `replay` with 100 in `scripts/fault-campaign`, down to 97.9% and up to 10 s. We did not widen it, so the last two runs fail the campaign.
+
+## In the simulator
+
+    tidewater-lab sim --validators 100 --faults faults/replay.toml --hosts --cores 1 --slower 2 --rate 8000 \
+        --seconds 35 --weight 16 --batch-interval-ms 1000 --block-interval-ms 500 --seeds 1
+
+We patched the deadlines to 15 s, and each variant in. The cells are the share without a receipt, in one run on a33a3976. Changes that should not matter move the third column by over a point.
+
+| `--slower` | 1.5 | 1.8 | 2 | 2, seed 2 | 2.2 |
+|---|--:|--:|--:|--:|--:|
+| unchanged | 0.01% | 0.10% | 2.4% | 3.5% | 17% |
+| the pace and the margin of known-33 undone | | 0.04% | 3.4% | | 29% |
+| F1's standing undone | | 0.05% | 2.9% | | 19% |
+| D1 refuses nothing for its deadline | 0 | 0.13% | | | 34% |
+| nor while two reserves are free | | 0.07% | 3.2% | 3.1% | 24% |
+| the last call (F14) comes 10 s before the deadline | | | 2.8% | | |
+| and also when all is slow | | | 3.5% | 3.1% | 34% |
+| and no refusal while two reserves are free | | | 2.9% | 2.5% | |
+| five peers are probed (limits-55) | | | 4.0% | | 12% |
+
+**So the simulator shows no loss by our fixes.** Hosts that are a tenth slower lose over twenty times as many, which may be all that set the real runs apart.
+
+**Traces.** Most of the failed transfers that we read had waited at a liar for 4 to 10 s. Their next attempt met the crash, another liar, or a network that needed 5 s.
+D1 also refuses some that it could have paid: for a whole horizon of 6 s after any refusal, it asks for 6 s, even with four reserves free. But without that rule twice as many fail on the slowest hosts, and the milder form gained nothing clear. We kept it.
+
+With an outage of 4 s, `--slower 1.5` and 25 s, the failures are mostly those sent from 3 to 8 s, as in the third real run. These runs have the fix of limits-55:
+
+| | that outage, seeds 1 to 3 | `--slower 2`, seeds 1 to 3 | 2.2 |
+|---|--:|--:|--:|
+| unchanged | 0.38, 0.40, 0.37% | 3.7, 3.5, 2.6% | 13.5% |
+| no refusal while two reserves are free | 0.38, 0.36, 0.41% | | |
+| a lost transfer's last chance goes to two validators | 0.26, 0.31, 0.20% | 2.5, 2.7, 2.7% | 13.5% |
+| and an author that uses under a step of its window asks for half the time | 0.18, 0.19, 0.18% | | |
+
+We left the last row out, since we had not run it under overload.

@@ -27,7 +27,7 @@ It missed only "a true capacity": its goodput was 126% of what it had measured. 
 
 **Tests.** `d2_the_pace_adds_to_a_long_interval_too…` and `l2_a_leaders_pace_adds…` fail without the fix.
 
-**Cost.** Under overload, waits grow by the pace, and short deadlines are refused sooner. Two runs got worse with the first version, whose margin had no cap, among other changes. We traced neither.
+**Cost.** Under overload, waits grow by the pace, and short deadlines are refused sooner. Two runs got worse with the first version, whose margin had no cap, among other changes. Undoing the fix helps neither in the simulator: see [campaign-41](campaign-41-replays-among-100.md) and [limits-55](limits-55-probes-from-all-to-all.md).
 `replay` with 100 processes left 3,547 without a receipt in place of 115. In seed 22000000 of `starved-liars-100`, 24% expired in place of 13%.
 
 **Mark.** `overload` with 16 in `scripts/fault-campaign`, for that verdict and about those figures. It does not apply on 2.1 cores or fewer, where campaign-4's mark stands as it was.

@@ -35,6 +35,7 @@ It does not confirm that the relays caused the old gap, since the simulator has 
 **Run.** `starved-liars-100` in `scripts/simulator-campaign run FOLDER --long` is the fourth row, and is expected to fail.
 
 **Review.** That mark [excused any wait](campaign-4-older-failures.md#review-of-the-simulators-marks). It now allows a p99 of under 60 s, and under 1% without a receipt. At 9a790e52 seed 0 had 50 s, all was acked, and the longest gap was 3.3 s.
+Later up to 24% expired, beyond the mark. That was [limits-55](limits-55-probes-from-all-to-all.md), and is mended.
 
 ## Small cases
 

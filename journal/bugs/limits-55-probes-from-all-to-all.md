@@ -28,4 +28,8 @@ We did not rebuild the code that gave 24%. Its margin had no cap yet.
 
 **Tests.** `c4_a_reader_cannot_make_a_large_committee_probe_all_to_all` fails without the fix. Two more tests of `uplink` show that a third cannot keep the probes to itself, and that all are asked after a loss.
 
+**Other runs with the fix.** In seed 22000001, 0.05% expire in place of 2.1%, and in seed 0 one transfer does, with a longest gap of 9.4 s. So the part is within its mark again, and limits-21 itself stays open.
+Among 100, two seeds each of `heal` and `heal-no-quorum` held, and four of `withhold`. So did seed 22000000 of `overload`, with a goodput of 0.991 and 0.965 for light clients.
+That seed of `third-returns` has a p99 of 3.58 s, as it had 3.5 s before, so it stays beyond the mark of [campaign-22](campaign-22-a-third-returns-among-a-hundred.md). We ran no real processes.
+
 **Cost.** Liars that echo first can hold back one probe in 6,500, for up to a second, and so halve the window once. Before, they could hold back none.
