@@ -35,6 +35,18 @@ The reviewer wrote none of those changes. One restored check found a bug at once
 Such a batch is taken once a minute, when a ban ends, and is held only for its check. Memory was sampled once a second, so chance decided which half saw one.
 It is now also sampled whenever a liar's batch goes to its check. The limit is the same.
 
+## A later review
+
+Somebody who had written none of these changes found five to be too loose. We made the edits that the reviewer gave.
+
+| check | what could pass | now |
+|---|---|---|
+| `flood-100`, with that sampling | A leak of up to 4,000 bytes, where 1,500 had failed. | A validator's own batches have the limit on growth by themselves too. A leak only in what it takes from others keeps the wider allowance. |
+| Python's test of a saved handover | A file that was never synced, since the folder's syncs sufficed. | It demands both, in order. |
+| the mark of `handovers-crashes` | A stall of everybody for just under 10 s. | At most 3.2 s. |
+| the independent check's changes of keys | A change that its new key had also approved, which the ledger rejects. | It counts the approvers, and E17 says so. |
+| its refusals as `no_hold` | One to a signer that has a wallet. | That is a finding. |
+
 ## Five seeds that failed at 922273b3
 
 We built that commit, and all five failed again. Where we name a fix, we applied it alone, and compared the traces to see that the course was the same until it acted.

@@ -297,6 +297,9 @@ class Judge:
         elif reason == "no_hold":
             if formats.parse(unhex(sent["bytes"])).kind not in (formats.SETTLE, formats.RELEASE):
                 yield f"{event['node']} refused {sent['id']}, which ends no hold, as {reason}"
+            signer = address(formats.parse(unhex(sent["bytes"])).signers[0][0])
+            if any(it[0] == signer for it in self.events["genesis"][0]["opening"]):
+                yield f"{event['node']} refused {sent['id']} of a known wallet as {reason}"
         elif answer["status"] not in ("pending", "behind") and reason not in PASSING_REFUSALS:
             yield f"{event['node']} answered a submission with {answer}"
 

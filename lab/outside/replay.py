@@ -73,7 +73,7 @@ class Replay(State):
             fields["recovery_sequence"] = due + 1
         is_wrong = not by_recovery and (keys[0] != wallet.signing_key or needs_recovery)
         # Further signers are those of a policy that has gone, unless one is the new key.
-        return codes(wrong_key=is_wrong or set(keys[1:]) - {value}), due, fields
+        return codes(wrong_key=is_wrong or len(keys) > 1 + (setting[0] < CONSENT)), due, fields
 
     def change_by_policy(self, name, keys, setting):
         """The same, for a wallet that has a policy or takes one."""

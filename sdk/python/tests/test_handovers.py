@@ -2,6 +2,7 @@
 
 import copy
 import json
+import os
 import time
 import tracemalloc
 from collections.abc import Callable
@@ -347,9 +348,9 @@ def test_a_seed_a_trusted_hash_and_a_later_currency(localnet: Localnet) -> None:
 
     # Other threads must not see a handover that is not saved yet: their program may end first.
     saving, seen = Epochs(genesis, localnet.folder / "other.json"), []
-    with mock.patch("os.fsync", lambda _: seen.append(saving.newest.epoch)):
+    with mock.patch("os.fsync", lambda it: seen.append((saving.newest.epoch, os.path.isfile(it)))):
         saving.adopt(epochs.chain)
-    assert (set(seen), saving.newest.epoch) == ({0}, 1)
+    assert (seen[0], set(seen[1:]), saving.newest.epoch) == ((0, True), {(0, False)}, 1)
     arguments = ["balance", bob.address, "--currency", "EUR", "--handovers", str(file)]
     assert localnet.run(*arguments).startswith("5.00 EUR")
 

@@ -54,6 +54,8 @@ pub struct Run {
     pub epochs: u32,
     /// For each second, the most payload that an honest validator held in memory.
     pub held_bytes: Vec<u64>,
+    /// The same for its own batches alone, whose growth one batch of a flooder would hide.
+    pub authored_bytes: Vec<u64>,
     /// Where time and CPU went, on hosts with cores.
     pub(crate) profile: Profile,
     /// What its [`Situation`](crate::Situation) measured.

@@ -47,6 +47,8 @@ pub struct Watch {
     pub acked: Height,
     /// The most that any honest validator has said it holds for batches that are not executed.
     pub peak_held_bytes: u64,
+    /// The same for its own batches alone.
+    pub peak_authored_bytes: u64,
     pub evidence_count: u64,
     pub violations: Vec<Violation>,
 }
@@ -64,6 +66,7 @@ impl Watch {
             results: BTreeMap::new(),
             acked: Height(0),
             peak_held_bytes: 0,
+            peak_authored_bytes: 0,
             evidence_count: 0,
             violations: Vec::new(),
         }
@@ -372,10 +375,10 @@ impl Watch {
         intake_limit_bytes: u64,
     ) {
         let own = &status.dissemination;
-        let held_bytes =
-            own.queued_bytes + own.in_flight_bytes + own.handed_off_bytes + own.intake_bytes;
+        let authored_bytes = own.queued_bytes + own.in_flight_bytes + own.handed_off_bytes;
         if self.is_honest(validator) {
-            self.peak_held_bytes = self.peak_held_bytes.max(held_bytes);
+            self.peak_held_bytes = self.peak_held_bytes.max(authored_bytes + own.intake_bytes);
+            self.peak_authored_bytes = self.peak_authored_bytes.max(authored_bytes);
         }
         // Each author may always have one batch waiting, and the batches in their check count too.
         let committee = &self.roster(epoch).committee;

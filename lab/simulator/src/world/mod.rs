@@ -58,6 +58,7 @@ struct Load {
     injector: Injector,
     stability: Stability,
     held_bytes: Vec<u64>,
+    authored_bytes: Vec<u64>,
     /// When a change or a fault was last under way.
     busy_at: Timestamp,
     /// Since when each host has called itself up to date in an epoch that is over.
@@ -114,6 +115,7 @@ impl<'a> World<'a> {
             injector: Injector::start(around),
             stability: Stability::default(),
             held_bytes: Vec::new(),
+            authored_bytes: Vec::new(),
             busy_at: origin,
             stale_since: BTreeMap::new(),
         }
@@ -170,7 +172,7 @@ impl<'a> World<'a> {
     fn judge(mut self, mut load: Load) -> Run {
         let is_all_promised = !self.around.scenario.has(Widening::Amnesia);
         self.check_history(&mut load, is_all_promised);
-        let Load { origin, clients, stability, held_bytes, .. } = load;
+        let Load { origin, clients, stability, held_bytes, authored_bytes, .. } = load;
         let mut profile = std::mem::take(&mut self.around.profile);
         profile.failovers = clients.failovers();
         profile.usage.retain(|&validator, _| self.around.watch.is_honest(validator));
@@ -226,6 +228,7 @@ impl<'a> World<'a> {
             .collect(),
             epochs: watch.newest.0 + 1,
             held_bytes,
+            authored_bytes,
             profile,
             figures: Default::default(),
             event_count: self.event_count,
@@ -310,6 +313,7 @@ impl<'a> World<'a> {
                 around.watch.on_status(host.id.validator, epoch, &status, limit_bytes);
             }
             load.held_bytes.push(std::mem::take(&mut around.watch.peak_held_bytes));
+            load.authored_bytes.push(std::mem::take(&mut around.watch.peak_authored_bytes));
             if around.scenario.is_wide() {
                 self.check_wholeness(load);
             }

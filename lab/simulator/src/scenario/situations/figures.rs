@@ -61,15 +61,23 @@ pub fn fetched_much_fairly(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     figures
 }
 
-pub fn memory_is_flat(scenario: &Scenario, run: &Run) -> Vec<Figure> {
-    let loaded = &run.held_bytes[..run.held_bytes.len().min(scenario.workload.seconds as usize)];
-    let peak = |part: &[u64]| part.iter().max().map_or(f64::NAN, |&most| most as f64);
+fn peak(bytes: &[u64]) -> f64 {
+    bytes.iter().max().map_or(f64::NAN, |&most| most as f64)
+}
+
+/// The peak in the second half of the load, over that in the first.
+fn growth(scenario: &Scenario, bytes: &[u64]) -> f64 {
+    let loaded = &bytes[..bytes.len().min(scenario.workload.seconds as usize)];
     let (early, late) = loaded.split_at(loaded.len() / 2);
+    peak(late) / peak(early)
+}
+
+pub fn memory_is_flat(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     let (config, parameters) = (&scenario.validator.dissemination, &scenario.parameters);
     let bound_bytes =
         config.most_authored_bytes(parameters) + config.most_received_bytes(parameters);
     vec![
-        Figure("late_over_early_held_bytes", peak(late) / peak(early), 0.0..1.5),
+        Figure("late_over_early_held_bytes", growth(scenario, &run.held_bytes), 0.0..1.5),
         Figure("held_bytes_over_bound", peak(&run.held_bytes) / bound_bytes as f64, 0.0..1.0),
     ]
 }
@@ -82,7 +90,13 @@ pub fn survived_glut(scenario: &Scenario, run: &Run) -> Vec<Figure> {
 }
 
 pub fn survived_flood(scenario: &Scenario, run: &Run) -> Vec<Figure> {
-    memory_is_flat(scenario, run).into_iter().chain(all_acked(scenario, run)).collect()
+    let authored =
+        Figure("late_over_early_authored_bytes", growth(scenario, &run.authored_bytes), 0.0..1.5);
+    memory_is_flat(scenario, run)
+        .into_iter()
+        .chain([authored])
+        .chain(all_acked(scenario, run))
+        .collect()
 }
 
 pub fn degraded_gracefully(scenario: &Scenario, run: &Run) -> Vec<Figure> {
