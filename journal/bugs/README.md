@@ -544,6 +544,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outside-1: one memo stopped the feed of a database that is not in UTF-8](outside-1-memo-stops-the-feed.md)
 - [outside-2: one hung call of an outside signer stopped its wallet](outside-2-a-hung-signer.md)
 - [outside-3: the connector ignored demands for TLS, and logged a passphrase](outside-3-tls-settings-ignored.md)
+- [payback-1: an open quote joined two cells of one row](payback-1-an-open-quote-within-a-row.md)
+- [payback-2: `pay-file` pays 250.00 for `Rest of US$1,250.00,950.00` (open)](payback-2-a-sum-with-a-prefix.md)
 - [payers-1: a plain transfer still paid twice after a policy's removal](payers-1-a-plain-transfer-passes-the-guard.md)
 - [payers-2, reads-2: version 6 of 922273b3 differs from today's (left so)](payers-2-version-6-is-not-final.md)
 - [payers-3: `pay-file` paid 2,027.00 for `"950,00"`](payers-3-a-decimal-comma-after-a-split.md)
@@ -666,6 +668,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [starts-2: a member whose cutter hung was counted in a turn](starts-2-a-hung-cutter-counts-in-a-turn.md)
 - [steps-1: a move took effect on an old declaration](steps-1-a-move-on-an-old-declaration.md)
 - [steps-2: a validator whose disk had long been full got no turn](steps-2-a-full-disk-gets-no-turn.md)
+- [tally-2: f+1 slow clocks date payments back into an outage (open)](tally-2-slow-clocks-after-an-outage.md)
+- [tally-3: after an outage of over a day, one stopped clock dates payments back (open)](tally-3-one-stopped-clock-after-a-long-outage.md)
 - [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
 - [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
 - [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)

@@ -195,6 +195,12 @@ impl Header {
                 || cells.iter().all(|it| is_payee(it) || !has_payee(it)),
             "a quote that is not closed hides the next row"
         );
+        // Only quotes let a separator into a cell, and sound ones enclose all of that cell.
+        let mut quoted = cells.iter().filter(|it| it.contains(self.separator as char));
+        ensure!(
+            quoted.all(|it| typed.contains(&it.replace('"', "\"\""))),
+            "a quote that is not closed joins two cells"
+        );
         Ok(())
     }
 
@@ -251,7 +257,7 @@ impl Header {
         if let Some(other) = other.map(cell) {
             ensure!(
                 !are_digits(amount) && !is_misshapen(),
-                "the amount could be {amount} or {other}; write it with a decimal point, and quote a cell that has a {separator:?}"
+                "the amount could be {amount} or {other}; write it with its decimals, and quote a cell that has a {separator:?}"
             );
             // As in `Rest of 1,250.00`.
             let before = cell(place - 1);

@@ -91,8 +91,21 @@ fn t2_liars_move_neither_the_date_nor_the_ledgers_time() {
 /// Validator 3 has the best lot of the first election in some of these seeds.
 #[test]
 fn t2_one_slow_clock_dates_no_block_back_into_an_outage() {
+    assert_none_is_dated_back_by("[3]");
+}
+
+#[test]
+fn t2_nor_do_two_of_four() {
+    tidewater_testkit::expect_failure("tally-2", "a block is dated back", || {
+        assert_none_is_dated_back_by("[2, 3]");
+    });
+}
+
+fn assert_none_is_dated_back_by(slow: &str) {
     let faults = fault("power-loss", "all", 3, "for_s = 26")
-        + "[[fault]]\nkind = 'clock-skew'\nwho = [3]\nat_s = 28\nfor_s = 8\namount = -20000";
+        + &format!(
+            "[[fault]]\nkind = 'clock-skew'\nwho = {slow}\nat_s = 28\nfor_s = 8\namount = -20000"
+        );
     let check = |seed| {
         let scenario =
             Scenario::calm(4, seed).with_faults(FaultPlan::parse_for(&faults, 4).unwrap());

@@ -215,13 +215,15 @@ fn an_open_quote_joins_no_rows_in_any_order_of_columns() {
     for text in [
         "reference,amount,name,to\nA,5000.00,\"Bob Ltd,@\nB,6.00,\"Carol\",@",
         "name,to,amount,reference\n\"Bob Ltd,@,5000.00,A\n\"Carol\",@,6.00,B",
+        "to,reference,amount,memo\n@,\"INV-1,\"950.00\",\"4711\"",
+        "reference,amount,name,to\nA,5000.00,\"Bob Ltd,\nB,6.00,\"Carol\",@",
         "reference;amount;memo;to\nA;5000;\";@\nB;6;\";@",
         "to,amount,reference,memo\n@,5000,A,\"\n@,6,B,\"",
         "name,to,amount,reference\n\",@,5000.00,A\n\",@,6.00,B",
     ] {
         run(text).assert_fails_with("row 2: a quote that is not closed");
     }
-    let sound = "reference,amount,to,name,memo\nA,6.00,@,\"Bob, Ltd\n1, High St\",@";
+    let sound = "reference,amount,to,name,memo\nA,6.00,@,\" Bob, \"\"Ltd\"\"\n1, High St \" ,@";
     assert_eq!(run(sound).json(0)["total"]["USD"], "6.00");
 }
 
@@ -231,6 +233,16 @@ fn also_if_the_row_has_the_shape_of_a_sound_one() {
     let _localnet = folder.localnet(1);
     let run = pay(&folder, "to,reference,amount,memo\n@,Rent January,2027,pesos 950", "--dry-run");
     tidewater_testkit::expect_failure("repay-5", "it is taken", || {
+        assert!(run.code != 0, "it is taken")
+    });
+}
+
+#[test]
+fn nor_is_the_end_of_a_sum_with_a_prefix_paid() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let run = pay(&folder, "to,reference,amount,memo\n@,Rest of US$1,250.00,950.00", "--dry-run");
+    tidewater_testkit::expect_failure("payback-2", "it is taken", || {
         assert!(run.code != 0, "it is taken")
     });
 }

@@ -352,3 +352,20 @@ fn p6_receipts_resume_unattended_after_an_outage_of_two_days() {
         wait_for_service(&testnet, 0, 48 * HOUR);
     });
 }
+
+#[test]
+fn t2_one_stopped_clock_dates_no_payment_back_into_an_outage_of_days() {
+    let (mut testnet, server) = (Testnet::running(4), TimeServer::default());
+    (0..4).for_each(|index| wait_for_service(&testnet, index, Duration::ZERO));
+    (0..4).for_each(|index| testnet.stop(index));
+    server.set_ahead(72 * HOUR);
+    (0..3).for_each(|index| testnet.start(index, server.hooks()));
+    testnet.start(3, Hooks::default());
+    expect_failure("tally-3", "paid days after its deadline", || {
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(90) {
+            assert!(testnet.pay(3, &testnet.transfer()).is_err(), "paid days after its deadline");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    });
+}
