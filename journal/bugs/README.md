@@ -614,6 +614,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [recovery-7: an upgrade stayed in `starting` after the archives were mounted](recovery-7-an-upgrade-without-the-archives.md)
 - [recovery-8: a conversion that was killed at once failed the audit of sound files](recovery-8-a-killed-conversion-fails-the-audit.md)
 - [recovery-9: a history that b1e7e849 had upgraded was called a fork](recovery-9-an-early-move-and-two-releases.md)
+- [relapse-1: a restored member without peers gives undone receipts (open)](relapse-1-an-old-backup-without-peers.md)
 - [repay-4: one failed signer stops all of a connector's wallets (open)](repay-4-one-signer-stops-all-wallets.md)
 - [repay-9: a rejection hid a payment that no outbox had made](repay-9-a-rejection-hides-a-plain-payment.md)
 - [rescue-1: blocks that were held in full went with their incomplete commit](rescue-1-held-blocks-go-with-their-commit.md)
