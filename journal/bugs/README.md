@@ -403,6 +403,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-42: the campaign with 100 validators filled the machine's memory](campaign-42-the-campaign-filled-the-memory.md)
 - [cashier-1: an open quote made `pay-file` pay one row's sum to the next row's payee](cashier-1-an-open-quote-joins-two-rows.md)
 - [cashier-2: `pay-file` paid 4,712.00 for `Rechnung 4711; 4712;950,00`](cashier-2-a-semicolon-in-a-text.md)
+- [cashier-5: Python's outbox repeats old refusals (open)](cashier-5-old-refusals-in-python.md)
 - [connect-1: a date in another order was paid twice](connect-1-a-date-in-another-order.md)
 - [connect-2: during a restore, webhooks and readers jumped over the backup's movements](connect-2-restore-skips-movements.md)
 - [connect-3: 1.00 was paid for 1,250.00](connect-3-a-split-amount.md)
@@ -671,6 +672,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [steps-2: a validator whose disk had long been full got no turn](steps-2-a-full-disk-gets-no-turn.md)
 - [tally-2: f+1 slow clocks date payments back into an outage (open)](tally-2-slow-clocks-after-an-outage.md)
 - [tally-3: after an outage of over a day, one stopped clock dates payments back (open)](tally-3-one-stopped-clock-after-a-long-outage.md)
+- [tally-4: a paid settlement's reference is called expired (open)](tally-4-a-paid-settlement-is-called-expired.md)
 - [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
 - [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
 - [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)
