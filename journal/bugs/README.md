@@ -404,6 +404,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [cashier-1: an open quote made `pay-file` pay one row's sum to the next row's payee](cashier-1-an-open-quote-joins-two-rows.md)
 - [cashier-2: `pay-file` paid 4,712.00 for `Rechnung 4711; 4712;950,00`](cashier-2-a-semicolon-in-a-text.md)
 - [cashier-5: Python's outbox repeats old refusals (open)](cashier-5-old-refusals-in-python.md)
+- [cashier-6: `pay-file` pays a settled hold's respelled reference (open)](cashier-6-a-respelled-hold.md)
 - [connect-1: a date in another order was paid twice](connect-1-a-date-in-another-order.md)
 - [connect-2: during a restore, webhooks and readers jumped over the backup's movements](connect-2-restore-skips-movements.md)
 - [connect-3: 1.00 was paid for 1,250.00](connect-3-a-split-amount.md)
@@ -500,6 +501,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-7: two spellings at once were both paid](known-7-two-spellings-at-once.md)
 - [known-8: a rolling change of keys paid twice](known-8-a-rolling-change-of-keys.md)
 - [known-9: "rejected", and then paid](known-9-rejected-and-then-paid.md)
+- [lastpay-1: gateways of two builds paid the same repeats (open)](lastpay-1-gateways-of-two-builds.md)
 - [ledgerrun-1: one payment was made twice if its wallet's policy went in between](ledgerrun-1-a-removed-policy-pays-twice.md)
 - [ledgerrun-2: after a restart, a height of 2 s ago was "too old"](ledgerrun-2-a-recent-height-called-too-old.md)
 - [ledgerrun-3: one key uses up a reference with a rejected hold (no bug)](ledgerrun-3-a-maker-uses-up-a-reference.md)
