@@ -14,6 +14,7 @@ use sqlx::{
 };
 use tidewater_protocol::{Digest, NetworkId, Position};
 
+use crate::schema::ownership;
 use crate::{RETRY_DELAY, database_url, stamps};
 
 /// The rows of one statement. Both databases limit its parameters.
@@ -52,6 +53,12 @@ pub enum StoreError {
     /// Its tables are not known here.
     #[error("a newer release has written the database")]
     Newer,
+    /// Another program may keep its data in these.
+    #[error(
+        "the database has tables that are not the connector's: {}; nothing was changed, so give \
+        the connector a SQLite file, or a PostgreSQL database or schema, of its own", .0.join(", ")
+    )]
+    ForeignTables(Vec<String>),
     /// It is new, and was given no position to begin at.
     #[error("a new database needs a position in the log")]
     NoBeginning,
@@ -115,6 +122,8 @@ impl Store {
                 .max_lifetime(None)
                 .connect(url)
                 .await?;
+            // The journal's mode is kept in the file.
+            ownership::check(&mut *writers.acquire().await?).await?;
             raw_sql(include_str!("sqlite.sql")).execute(&writers).await?;
         }
         let (store, first) = (Self { readers, writers, is_sqlite, place }, first.into());

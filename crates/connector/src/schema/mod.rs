@@ -1,6 +1,8 @@
 //! Brings a database's tables up to date. One that is up to date is only read, so a start takes no lock.
 
-use sqlx::{AnyConnection, Row, query, query_scalar, raw_sql};
+pub(crate) mod ownership;
+
+use sqlx::{Row, query, raw_sql};
 use tidewater_protocol::{NetworkId, Position};
 
 use crate::database::InTime;
@@ -40,7 +42,7 @@ impl Store {
         };
         let mut change = self.writers.begin_with(begin).in_time().await?;
         let select = query("SELECT * FROM feed GROUP BY only_row").persistent(false);
-        let found = match self.has_feed(&mut change).await? {
+        let found = match ownership::check(&mut change).await? {
             true => select.fetch_optional(&mut *change).in_time().await?,
             false => None,
         };
@@ -82,13 +84,5 @@ impl Store {
             indexes.execute(&self.readers).in_time().await?;
         }
         self.migrate(network, None).await
-    }
-
-    async fn has_feed(&self, connection: &mut AnyConnection) -> sqlx::Result<bool> {
-        let count = query_scalar::<_, i64>(match self.is_sqlite {
-            true => "SELECT count(*) FROM sqlite_master WHERE name = 'feed'",
-            false => "SELECT count(to_regclass('feed'))",
-        });
-        Ok(count.fetch_one(connection).in_time().await? > 0)
     }
 }
