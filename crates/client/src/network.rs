@@ -326,7 +326,7 @@ impl Network {
     }
 
     pub(crate) fn keeps_rejections_at(&self, height: Height) -> bool {
-        self.known.read().epochs.configuration_at(height).keeps_rejections()
+        self.known.read().epochs.configuration_at(height).rules().kept_rejections
     }
 
     /// Whether [`Self::verify_results`] would be quick.

@@ -60,7 +60,7 @@ impl Network {
     /// It is `None` while the newest known epoch has none, and may have ended long ago.
     pub(crate) fn has_bound_passes(&self) -> Option<bool> {
         let has_heard_quorum = self.refreshes.has_heard_quorum.load(Relaxed);
-        Some(self.committee().configuration().has_bound_passes())
+        Some(self.committee().configuration().rules().bound_passes)
             .filter(|&it| it || has_heard_quorum)
     }
 }

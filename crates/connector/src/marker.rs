@@ -56,7 +56,7 @@ impl Payer {
             let has_account = !is_issuer && (balance.count > 0 || balance.amount > 0);
             let has_funds = is_issuer || (balance.amount > settings.locked && !settings.frozen);
             let leg = |amount| Leg { from: wallet, to: wallet, currency, amount };
-            if has_key && has_account && committee.configuration().keeps_rejections() {
+            if has_key && has_account && committee.configuration().rules().kept_rejections {
                 return Ok(Some(Marker::Rejected(leg(u64::MAX))));
             }
             seen =

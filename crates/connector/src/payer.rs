@@ -250,7 +250,7 @@ impl Payer {
         wallet: WalletId,
         order: &Order,
     ) -> Result<Option<Claim>, Failure> {
-        let is_claimed = self.client.network().committee().configuration().has_group_keys()
+        let is_claimed = self.client.network().committee().configuration().rules().group_keys
             && order.action.legs().iter().any(|leg| self.wallets.contains_key(&leg.from));
         Ok(match &self.group {
             _ if !is_claimed => Some(Claim::None),
@@ -292,7 +292,7 @@ impl Payer {
     /// Why the newest known epoch cannot take the order.
     fn fault(&self, order: &Order) -> Option<String> {
         let committee = self.client.network().committee();
-        if self.group.is_some() && pays(order) && !committee.configuration().has_group_keys() {
+        if self.group.is_some() && pays(order) && !committee.configuration().rules().group_keys {
             return Some(NO_GROUP_KEYS.into());
         }
         let validity = order.action.check(&order.signers, order.deadline.claiming(1), &committee);

@@ -1,9 +1,7 @@
 //! The ledger's part in cuts: it says which block ends one, and keeps the root over all results.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{
-    Block, BlockResults, Configuration, CutMeter, Digest, FIRST_VERSION, Peaks,
-};
+use tidewater_protocol::{Block, BlockResults, Configuration, CutMeter, Digest, Peaks, Rules};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Cuts {
@@ -35,6 +33,6 @@ impl Cuts {
 
     /// What a handover after the latest block holds.
     pub fn results_root(&self) -> Option<Digest> {
-        (self.version > FIRST_VERSION).then(|| self.ended.root())
+        Rules::of(self.version).seals.then(|| self.ended.root())
     }
 }

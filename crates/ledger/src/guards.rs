@@ -14,7 +14,7 @@ fn former_policy(control: &Control) -> Fingerprint {
 
 /// For how long a wallet stays guarded whose policy ends `now`.
 pub(crate) fn term_of_guard(governance: &Governance, now: Timestamp) -> Option<Term> {
-    let is_due = governance.configuration().has_lasting_guards();
+    let is_due = governance.configuration().rules().lasting_guards;
     governance.claim_end(now).filter(|_| is_due).map(|end| Term { start: now, end })
 }
 

@@ -34,8 +34,7 @@ impl Ledger {
             ]
             .map(|(kind, used, limit)| Room { currency, kind, used, limit })
         };
-        let is_limited =
-            |it: &Room| it.kind != "freezes" || !configuration.gives_accounts_own_places();
+        let is_limited = |it: &Room| it.kind != "freezes" || !configuration.rules().own_places;
         configuration.currencies.iter().flat_map(rooms).filter(is_limited).collect()
     }
 }

@@ -14,7 +14,9 @@ impl ChainTag {
     /// Epoch 0 needs none, since every link names genesis.
     pub(crate) fn of(epochs: &Epochs) -> Self {
         let newest = epochs.newest();
-        let hash = epochs.hash_of(newest.epoch()).filter(|_| newest.configuration().knows_losses());
+        let hash = epochs
+            .hash_of(newest.epoch())
+            .filter(|_| newest.configuration().rules().losses_end_epochs);
         Self(hash.and_then(|it| it.0.first_chunk().copied()))
     }
 

@@ -24,7 +24,7 @@ impl LossInquiry {
     /// For a start that has not heard from its signer. From version 6, a loss ends its epoch (G15).
     pub(crate) fn if_needed(seat: &Seat) -> Option<Self> {
         let configuration = seat.committee.configuration();
-        (seat.is_member() && !configuration.knows_losses() && !configuration.is_former())
+        (seat.is_member() && !configuration.rules().losses_end_epochs && !configuration.is_former())
             .then(Self::default)
     }
 

@@ -125,7 +125,7 @@ impl Peers {
             own_delay: None,
             excess_delay: Duration::ZERO,
             slowest_clock_lag: None,
-            tells_delay: committee.configuration().version >= 4,
+            tells_delay: committee.configuration().rules().delay_reports,
             one_honest: committee.one_honest(),
             quorum: committee.quorum(),
             interval: Duration::from_millis(10 * committee.size().max(100) as u64),

@@ -174,7 +174,7 @@ impl Action {
     ) -> Result<(), TransferError> {
         check_strength(signers.iter().flat_map(|signer| [signer.wallet, signer.key]))?;
         let is_policy = matches!(self, Self::Change { setting: Setting::Policy(_), .. });
-        if (is_policy || self.terms().is_some()) && !committee.configuration().has_holds() {
+        if (is_policy || self.terms().is_some()) && !committee.configuration().rules().holds {
             return Err(TransferError::Malformed("holds and policies need protocol version 4"));
         }
         if let Some(terms) = self.terms() {
@@ -260,7 +260,7 @@ fn check_signers(
     signers: &[Signatory],
     committee: &Committee,
 ) -> Result<(), TransferError> {
-    let has_policies = committee.configuration().has_holds();
+    let has_policies = committee.configuration().rules().holds;
     let is_surplus = |(index, signer): (usize, &Signatory)| {
         let mut earlier = signers[..index].iter().filter(|it| it.wallet == signer.wallet);
         !may_sign(signer.wallet) || earlier.any(|it| it.key == signer.key || !has_policies)

@@ -95,7 +95,7 @@ impl ProvenResults {
         let Some(anchor) = &self.anchor else { return Ok(()) };
         let is_unsigned = self.signers.is_empty() && self.signature == NO_SIGNATURE;
         let root = match anchor.seal {
-            Some(seal) => committee.configuration().has_seals().then_some(seal.results_root),
+            Some(seal) => committee.configuration().rules().seals.then_some(seal.results_root),
             None => committee.earlier_results().filter(|_| is_unsigned),
         };
         let leads_there = root.is_some() && anchor.path.root_from(self.statement.leaf()) == root;

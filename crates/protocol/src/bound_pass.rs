@@ -14,20 +14,9 @@ use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest as _, Sha512};
 
-use crate::{
-    Configuration, Digest, NetworkId, Pass, PassError, PublicKey, ValidatorPublicKey, codec,
-};
+use crate::{Digest, NetworkId, Pass, PassError, PublicKey, ValidatorPublicKey, codec};
 
-/// The first version of the protocol in which every validator takes bound passes.
-const BOUND_PASSES_VERSION: u32 = 6;
 const TAG: &[u8] = b"tidewater bound pass";
-
-impl Configuration {
-    /// Whether clients bind their passes.
-    pub fn has_bound_passes(&self) -> bool {
-        self.version >= BOUND_PASSES_VERSION
-    }
-}
 
 /// Lets whoever holds it read at one validator.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

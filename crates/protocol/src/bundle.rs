@@ -42,7 +42,7 @@ impl Bundle {
     /// bundle of every author still fits one message (L4).
     pub fn max_batches(committee: &Committee) -> usize {
         const IN_ONE_MESSAGE: usize = 5_000;
-        if committee.configuration().version < 5 {
+        if !committee.configuration().rules().fitted_bundles {
             return Self::MAX_BATCHES;
         }
         (IN_ONE_MESSAGE / committee.size()).min(Self::MAX_BATCHES)

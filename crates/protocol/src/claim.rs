@@ -17,12 +17,6 @@ const CLAIMING_MICROSECONDS: u64 = 999_983;
 /// A claim outlasts the limit on deadlines by this much. One reading of a statement therefore serves
 /// an outbox for this long at least.
 const CLAIM_MARGIN: Duration = Duration::from_secs(30);
-/// The first version of the protocol that has claims.
-const CLAIMS_VERSION: u32 = 2;
-/// The first in which a claim can name its payers.
-const NAMED_PAYERS_VERSION: u32 = 3;
-/// The first with group keys, and with claims by settlements.
-const GROUP_KEYS_VERSION: u32 = 5;
 
 impl Timestamp {
     /// The latest deadline up to this time with which a payment claims its reference for its first
@@ -94,19 +88,9 @@ impl Signatory {
 }
 
 impl Configuration {
-    /// Whether a payment may have a group key.
-    pub fn has_group_keys(&self) -> bool {
-        self.version >= GROUP_KEYS_VERSION
-    }
-
     /// Whether an order with this deadline may have a group key, and claims even if it is a settlement.
     pub fn claims_widely(&self, deadline: Timestamp) -> bool {
-        self.has_group_keys() && deadline.payer_count().is_some()
-    }
-
-    /// Whether a claim can name its payers. Before, such a payment was one like any other.
-    pub fn has_named_payers(&self) -> bool {
-        self.version >= NAMED_PAYERS_VERSION
+        self.rules().group_keys && deadline.payer_count().is_some()
     }
 }
 
@@ -124,7 +108,7 @@ impl Governance {
         let configuration = self.configuration();
         let end = now + configuration.parameters.claim_lifetime();
         // Outboxes may still be counting on a limit that has just been lowered (G14).
-        (configuration.version >= CLAIMS_VERSION).then(|| end.max(self.lasts_until + CLAIM_MARGIN))
+        configuration.rules().claims.then(|| end.max(self.lasts_until + CLAIM_MARGIN))
     }
 }
 

@@ -7,19 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::parameters::USUAL_MAX_SETTINGS;
 use crate::{
-    AddedParameter, Committee, CurrencyRules, GenesisError, Member, Parameters, PublicKey, WalletId,
+    AddedParameter, Committee, CurrencyRules, FIRST_VERSION, GenesisError, Member, Parameters,
+    PublicKey, WalletId,
 };
-
-/// The oldest protocol version. This build verifies its proofs and replays its history.
-pub const FIRST_VERSION: u32 = 1;
-/// The oldest protocol version in which this build votes.
-pub const FIRST_LIVE_VERSION: u32 = 3;
-/// The newest protocol version in which this build votes, and with which it founds networks.
-pub const NEWEST_VERSION: u32 = 6;
-/// The first in which every account has a place for its settings and its freeze.
-const OWN_PLACES_VERSION: u32 = 6;
-/// The first in which E31 outlasts a policy.
-const LASTING_GUARDS_VERSION: u32 = 6;
 
 /// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
 const MAX_NEW_ACCOUNTS: u64 = 2_000_000_000;
@@ -40,16 +30,6 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// Whether only an earlier release votes in its epoch.
-    pub fn is_former(&self) -> bool {
-        self.version < FIRST_LIVE_VERSION
-    }
-
-    /// Whether its committee signs seals, and a results root in its handover.
-    pub fn has_seals(&self) -> bool {
-        self.version > FIRST_VERSION
-    }
-
     /// How many validators may crash or lie: f.
     pub fn max_faulty(&self) -> usize {
         (self.validators.len() - 1) / 3
@@ -75,21 +55,11 @@ impl Configuration {
         u64::from(self.parameters.account_limit()) * self.currencies.len() as u64
     }
 
-    /// Whether E31 outlasts a policy.
-    pub fn has_lasting_guards(&self) -> bool {
-        self.version >= LASTING_GUARDS_VERSION
-    }
-
-    /// Whether only a policy needs room, so that a full one keeps nobody from stopping a thief (E20).
-    pub fn gives_accounts_own_places(&self) -> bool {
-        self.version >= OWN_PLACES_VERSION
-    }
-
     /// Each currency's room for settings (E20), if it has a limit. Without one, no bound on memory
     /// can count policies.
     pub fn settings_limit(&self) -> Option<u64> {
         let stated = self.parameters.added.get(&AddedParameter::MaxSettings).copied();
-        stated.or(self.gives_accounts_own_places().then_some(USUAL_MAX_SETTINGS))
+        stated.or(self.rules().own_places.then_some(USUAL_MAX_SETTINGS))
     }
 
     /// How many places for settings each currency has (E20).
@@ -119,7 +89,7 @@ impl Configuration {
         let ed25519_keys = members.clone().flat_map(|it| [it.link_key.0, it.governance_key.0]);
         let broken_rule = if self.version < FIRST_VERSION {
             format!("the version must be at least {FIRST_VERSION}")
-        } else if self.codes_history() && !self.knows_coding() {
+        } else if self.codes_history() && !self.rules().coding {
             "code_after_ms needs protocol version 5".into()
         } else if !(1..=Committee::MAX_SIZE).contains(&members.len()) {
             format!("there must be from 1 to {} validators", Committee::MAX_SIZE)

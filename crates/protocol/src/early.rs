@@ -40,7 +40,7 @@ impl Parameters {
 impl Configuration {
     /// Whether an early build ran this epoch. A few of its rules of execution differed.
     pub fn is_early(&self) -> bool {
-        self.version == 1 && is_unstated(&self.parameters.max_new_accounts)
+        !self.rules().seals && is_unstated(&self.parameters.max_new_accounts)
     }
 
     /// An early build judged each limit alone, and only if the amendment set parameters.

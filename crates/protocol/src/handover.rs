@@ -116,7 +116,7 @@ impl Epochs {
         if found != expected {
             return Err(HandoverError::WrongEpoch { found, expected });
         }
-        if handover.statement.results_root.is_some() != self.newest.configuration().has_seals() {
+        if handover.statement.results_root.is_some() != self.newest.configuration().rules().seals {
             return Err(HandoverError::WrongVersion);
         }
         handover.check(&self.newest)?;

@@ -12,13 +12,6 @@ use crate::TransferError::{Malformed, ZeroAmount};
 use crate::codec::byte_string;
 use crate::{Action, Configuration, Digest, Leg, Timestamp, TransferError, WalletId};
 
-/// The first version of the protocol that has holds and policies.
-const HOLDS_VERSION: u32 = 4;
-/// The first with a second room, for large holds.
-const LARGE_HOLDS_VERSION: u32 = 5;
-/// The first in which a settlement needs its payees' consent.
-const LATE_CONSENT_VERSION: u32 = 6;
-
 byte_string! {
     /// What opens a hold's lock. It is public once a settlement has been sent.
     Secret, 32
@@ -127,19 +120,9 @@ impl Action {
 }
 
 impl Configuration {
-    /// Whether its version of the protocol has holds and policies.
-    pub fn has_holds(&self) -> bool {
-        self.version >= HOLDS_VERSION
-    }
-
-    /// Whether a hold notes which payees have not signed it, and its settlement judges their consent (E26).
-    pub fn judges_consent_at_settlement(&self) -> bool {
-        self.version >= LATE_CONSENT_VERSION
-    }
-
     /// The most legs that can be on hold in a currency. Those beyond `max_holds` are for large holds (E25).
     pub fn most_held_legs(&self) -> u64 {
-        let rooms = if self.version >= LARGE_HOLDS_VERSION { 2 } else { self.has_holds().into() };
+        let rooms = u64::from(self.rules().holds) + u64::from(self.rules().large_holds);
         rooms * self.parameters.get(crate::AddedParameter::MaxHolds)
     }
 }

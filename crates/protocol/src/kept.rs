@@ -5,17 +5,7 @@
 
 use std::ops::Deref;
 
-use crate::{Configuration, Currency, Leg, Rejection, Signatory, Transfer, WalletId};
-
-/// The first version of the protocol that keeps rejections.
-const KEPT_REJECTIONS_VERSION: u32 = 6;
-
-impl Configuration {
-    /// Whether its version of the protocol keeps rejections.
-    pub fn keeps_rejections(&self) -> bool {
-        self.version >= KEPT_REJECTIONS_VERSION
-    }
-}
+use crate::{Currency, Leg, Rejection, Signatory, Transfer, WalletId};
 
 impl Rejection {
     /// Whether it is kept, if its order names its payers. The others say that the payers have not

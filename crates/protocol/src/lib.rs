@@ -55,6 +55,7 @@ mod signing;
 mod statements;
 mod time;
 mod transfer;
+mod version;
 mod wallet;
 
 pub use action::{Action, Leg, Setting, Signatory};
@@ -75,7 +76,7 @@ pub use bound_pass::BoundPass;
 pub use bundle::{Bundle, BundleCertificate, BundleDigest};
 pub use coding::{Coding, Duty, Keep, KeptPieces, PIECE_COUNT, PIECES_NEEDED, PieceSet};
 pub use committee::Committee;
-pub use configuration::{Configuration, FIRST_LIVE_VERSION, FIRST_VERSION, NEWEST_VERSION};
+pub use configuration::Configuration;
 pub use cut::{CertifiedSeal, Cut, CutMeter, CutRanges, Seal, SealVote};
 pub use digest::Digest;
 pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, NetworkId};
@@ -111,4 +112,5 @@ pub use signing::{
 pub use statements::{LinkSigner, Row, Sheet, SheetRow, Statements, StorageStatement};
 pub use time::{Now, Timestamp, Uptime};
 pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};
+pub use version::{FIRST_VERSION, NEWEST_VERSION, Rules};
 pub use wallet::{Currency, CurrencyError, WalletKey};

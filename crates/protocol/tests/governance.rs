@@ -128,7 +128,8 @@ fn a_member_that_keeps_changing_its_keys_cannot_keep_validators_from_agreeing_on
         apply(&mut state, entry);
         answers.push(state.clone());
     }
-    let entry = network.amend(&lie, vec![Change::RaiseVersion(7)]);
+    let entry =
+        network.amend(&lie, vec![Change::RaiseVersion(tidewater_protocol::NEWEST_VERSION + 1)]);
     apply(&mut lie, entry);
     answers.push(lie);
     assert_eq!(Governance::agreed(&answers, 2), Some(settled));

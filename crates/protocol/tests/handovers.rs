@@ -16,7 +16,7 @@ fn handover(committee: &Committee, height: u64, size: usize) -> Handover {
         entry_count: 1,
         root: Digest::default(),
     };
-    let results_root = committee.configuration().has_seals().then(|| last.leaf());
+    let results_root = committee.configuration().rules().seals.then(|| last.leaf());
     Handover { epoch: committee.epoch().next(), last, configuration, results_root }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_node::{NodeConfig, SignerConfig, Stopped};
-use tidewater_protocol::{FIRST_LIVE_VERSION, Timestamp, WalletKey};
+use tidewater_protocol::{Rules, Timestamp, WalletKey};
 use tidewater_storage::Folder;
 
 use crate::ending::Keys;
@@ -36,7 +36,7 @@ pub fn end_old_protocol(
                 members.push(member);
                 locks.push(lock);
             }
-            None if node.version_in(Arc::new(lock))? >= FIRST_LIVE_VERSION => return Ok(()),
+            None if Rules::of(node.version_in(Arc::new(lock))?).live => return Ok(()),
             None => {}
         }
     }
@@ -67,5 +67,5 @@ fn is_past_return(member: &Member<'_>) -> Result<bool, Error> {
     if layout.is_switching() || member.config.signer.is_none() {
         return Ok(layout.is_switching());
     }
-    Ok(member.node.version_in(Arc::new(Folder::open(layout.new_folder())?))? >= FIRST_LIVE_VERSION)
+    Ok(Rules::of(member.node.version_in(Arc::new(Folder::open(layout.new_folder())?))?).live)
 }

@@ -55,7 +55,7 @@ impl TestNetwork {
             entry_count: 1,
             root: Digest::default(),
         };
-        let results_root = committee.configuration().has_seals().then(|| last.leaf());
+        let results_root = committee.configuration().rules().seals.then(|| last.leaf());
         let mut handover =
             Handover { epoch: committee.epoch().next(), last, configuration, results_root };
         change(&mut handover);

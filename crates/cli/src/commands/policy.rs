@@ -68,7 +68,7 @@ impl SetPolicy {
         let settings = client.confirmed_settings(owner.wallet, *currency).await?;
         let committee = client.network().committee();
         if let Some(policy) = &settings.statement.policy
-            && !committee.configuration().has_lasting_guards()
+            && !committee.configuration().rules().lasting_guards
         {
             let keys = vec![owner.key.id()];
             if policy.keys != keys {

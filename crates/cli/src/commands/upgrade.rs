@@ -10,8 +10,8 @@ use serde_json::json;
 use tidewater_client::Client;
 use tidewater_node::{NodeConfig, Stopped, WaitingSigner};
 use tidewater_protocol::{
-    FIRST_LIVE_VERSION, Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready, ReceiptError,
-    TransferId, WalletKey,
+    Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready, ReceiptError, TransferId,
+    WalletKey,
 };
 use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished, format_2};
 
@@ -86,7 +86,7 @@ impl Upgrade {
         } else if declares {
             "This member is ready. Once all are, the old validators halt: start this program then."
         } else {
-            "Once the amendment to version 6 is pending, run this again with --declare-ready."
+            "Once the amendment to version 7 is pending, run this again with --declare-ready."
         };
         let warning = gap.map(|gap| format!("But {gap}. {AFTER_A_GAP}.\n")).unwrap_or_default();
         let value = json!({
@@ -120,10 +120,11 @@ impl Upgrade {
         } else {
             client.governance().await?.into()
         };
-        let live = FIRST_LIVE_VERSION..=NEWEST_VERSION;
-        let raises = governance.pending_amendment().filter(|it| live.contains(&it.next.version));
+        let raises = governance
+            .pending_amendment()
+            .filter(|it| it.next.rules().live && it.next.is_supported_by(NEWEST_VERSION));
         let pending = raises.context(
-            "this validator has not seen an amendment to version 6; pass one, and let it catch up",
+            "this validator has not seen an amendment to version 7; pass one, and let it catch up",
         )?;
         let named = |key: &&WalletKey| {
             pending.next.validators.iter().any(|member| member.link_key == key.id().into())
@@ -200,7 +201,7 @@ pub fn before_start(config: &mut NodeConfig) -> anyhow::Result<Option<Unfinished
         if !conversion.has_handover() {
             output::note(
                 "warning: the data folder is of a former protocol, in which this program never \
-                 votes. It waits for its peers to send the handover to version 6. If there has been \
+                 votes. It waits for its peers to send the handover to version 7. If there has been \
                  none, start the old program again, and see `tidewater upgrade --help`.\n",
             );
         }

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use tidewater_node::{Network, NodeConfig, set_up_signer};
-use tidewater_protocol::{FIRST_LIVE_VERSION, Genesis, ValidatorIndex};
+use tidewater_protocol::{Genesis, Rules, ValidatorIndex};
 use tidewater_upgrade::{OldFolder, end_old_protocol, prepare_first_start};
 
 use crate::commands::upgrade::progress;
@@ -18,7 +18,7 @@ pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
     let first = Network::config_path(folder, ValidatorIndex(0));
     OldFolder::open(&first.with_file_name(NodeConfig::default().data))?;
     let genesis = files::read_json::<Genesis>(&Network::genesis_path(folder), "a genesis");
-    if !genesis.is_ok_and(|genesis| genesis.version < FIRST_LIVE_VERSION) {
+    if !genesis.is_ok_and(|genesis| !Rules::of(genesis.version).live) {
         return Ok(());
     }
     let _lock = super::folder::lock(folder)?;

@@ -255,7 +255,7 @@ fn run_and_raise_version(folder: &Folder, first_port: usize) -> [Process; 4] {
     };
     let nodes = start_all();
     assert_several_wallets_must_wait(folder);
-    folder.run("--json governance draft --raise-version 6 --out version.json").json(0);
+    folder.run("--json governance draft --raise-version 7 --out version.json").json(0);
     for member in 0..3 {
         let key = format!("--key localnet/validator-{member}/governance.key");
         folder

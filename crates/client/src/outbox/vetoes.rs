@@ -42,7 +42,7 @@ impl Outbox {
     ) -> Result<(), E> {
         let committee = self.client.network().committee();
         let Some(&Signatory { wallet, .. }) =
-            signers.first().filter(|_| committee.configuration().keeps_rejections())
+            signers.first().filter(|_| committee.configuration().rules().kept_rejections)
         else {
             return Ok(());
         };

@@ -16,7 +16,7 @@ impl Entry<'_> {
             return Err((0, Rejection::HoldExpired));
         }
         let (mut held, mut makers) = (SmallVec::<[_; 2]>::new(), Makers::default());
-        let notes_payees = self.governance.configuration().judges_consent_at_settlement();
+        let notes_payees = self.governance.configuration().rules().late_consent;
         self.for_each_leg(&terms.legs, |entry, leg, index| {
             let parties @ [payer, _] = entry.parties[index].map(|it| entry.controls.get(it));
             match check_parties(request.signers, leg, parties) {

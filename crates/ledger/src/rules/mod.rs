@@ -227,7 +227,7 @@ impl Entry<'_> {
         let numbers = (control.sequence, control.recovery_sequence);
         let was_guarded = self.is_guarded(&control);
         control.change(role, signers[0].key, setting);
-        let own_places = self.governance.configuration().gives_accounts_own_places().into();
+        let own_places = self.governance.configuration().rules().own_places.into();
         let needs_room = control.places() > places.max(own_places);
         if let Some(currency) = control.reserve_currency.filter(|_| needs_room) {
             self.check_room(self.controls.counts(currency).settings - places + control.places())?;
@@ -264,7 +264,7 @@ impl Entry<'_> {
         self.accounts.find(control.wallet, currency).ok_or(Rejection::NoAccount)?;
         let mut freeze = Freeze { is_frozen, ..control.freeze(currency) };
         advance(&mut freeze.sequence, sequence)?;
-        if sequence == 0 && !self.governance.configuration().gives_accounts_own_places() {
+        if sequence == 0 && !self.governance.configuration().rules().own_places {
             self.check_room(self.controls.counts(currency).freezes + 1)?;
         }
         control.set_freeze(currency, freeze);

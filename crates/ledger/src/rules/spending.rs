@@ -87,7 +87,7 @@ impl Entry<'_> {
         unsigned: Option<usize>,
         claims: Claims,
     ) -> Result<(), Failure> {
-        let is_due = request.claims && self.governance.configuration().keeps_rejections();
+        let is_due = request.claims && self.governance.configuration().rules().kept_rejections;
         let Some(count @ 1..) = request.id.deadline().payer_count().filter(|_| is_due) else {
             return Ok(());
         };
@@ -124,7 +124,7 @@ impl Entry<'_> {
         }
         if let Some(claim) = request.group_claim(legs)
             && request.claims
-            && self.governance.configuration().has_group_keys()
+            && self.governance.configuration().rules().group_keys
         {
             if is_claimed(&claim) {
                 return Err((0, Rejection::DuplicateReference));
@@ -170,7 +170,7 @@ impl Entry<'_> {
         request: &Request,
         legs: &'a [Leg],
     ) -> impl Iterator<Item = (usize, &'a Leg)> {
-        let is_known = |count| count == 0 || self.governance.configuration().has_named_payers();
+        let is_known = |count| count == 0 || self.governance.configuration().rules().named_payers;
         let count =
             request.id.deadline().payer_count().filter(|&it| request.claims && is_known(it));
         let is_payers = move |leg: &Leg| match count {

@@ -91,9 +91,7 @@ fn accounts_bytes(configuration: &Configuration, opening_accounts: u64) -> u64 {
     let accounts = opening_accounts + currencies + configuration.most_new_accounts();
     let settings = match configuration.settings_limit().map(|it| currencies * it) {
         // Three of a policy's four places are beyond its account's own.
-        Some(room) if configuration.gives_accounts_own_places() => {
-            accounts + 3 * accounts.min(room / 4)
-        }
+        Some(room) if configuration.rules().own_places => accounts + 3 * accounts.min(room / 4),
         Some(room) => accounts.min(2 * room),
         None => accounts,
     };

@@ -111,7 +111,8 @@ impl Identity {
             Err(error) => matches!(error, NodeError::DamagedLossRecord),
         };
         // From version 6, the others have begun a new epoch within seconds of a loss.
-        let is_due = !seat.committee.configuration().knows_losses() && seat.loss.is_none();
+        let is_due =
+            !seat.committee.configuration().rules().losses_end_epochs && seat.loss.is_none();
         let archived = is_due.then(|| AcceptedLoss::archived(self, archive)).flatten();
         let archived = archived.filter(|it| it.holds_in(&seat));
         let late = LateRecall::new(seat, archived.clone().or(self.loss.clone()));
@@ -149,7 +150,7 @@ impl Identity {
             self.loss = Some(loss);
         }
         let is_unknown = recalled.is_damaged && self.loss.is_none();
-        if is_unknown && !self.seat_of(store).committee.configuration().knows_losses() {
+        if is_unknown && !self.seat_of(store).committee.configuration().rules().losses_end_epochs {
             return Err(NodeError::DamagedLossRecord);
         }
         Ok(())

@@ -28,7 +28,11 @@ impl TooOld {
         if committee.configuration().is_former() {
             return Some(Self::Network(epoch, version));
         }
-        (version > supported).then_some(Self::Build { epoch, version, supported })
+        (!committee.configuration().is_supported_by(supported)).then_some(Self::Build {
+            epoch,
+            version,
+            supported,
+        })
     }
 }
 

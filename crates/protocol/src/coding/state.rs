@@ -89,11 +89,6 @@ impl Coding {
 }
 
 impl Configuration {
-    /// Whether its members know the entries and the parameter of coded history.
-    pub fn knows_coding(&self) -> bool {
-        self.version >= 5
-    }
-
     /// Whether it names an age at which history is coded.
     pub fn codes_history(&self) -> bool {
         self.parameters.added.contains_key(&AddedParameter::CodeAfterMs)

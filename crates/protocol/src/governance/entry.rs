@@ -176,8 +176,8 @@ impl GovernanceEntry {
         };
         let is_about_coding = matches!(self, Self::Keeps(_)) || sets(AddedParameter::CodeAfterMs);
         (configuration.is_early() || !self.is_early())
-            && (configuration.has_holds() || !sets(AddedParameter::MaxHolds))
-            && (configuration.knows_coding() || !is_about_coding)
+            && (configuration.rules().holds || !sets(AddedParameter::MaxHolds))
+            && (configuration.rules().coding || !is_about_coding)
     }
 
     pub(crate) fn is_early(&self) -> bool {

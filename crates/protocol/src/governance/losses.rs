@@ -9,14 +9,7 @@
 use super::entry::Ready;
 use super::key_changes::PendingKeyChange;
 use super::state::Governance;
-use crate::{Configuration, Digest, LinkKey, Member, PublicKey, Timestamp};
-
-impl Configuration {
-    /// Whether members that accept a loss can end the epoch.
-    pub fn knows_losses(&self) -> bool {
-        self.version >= 6
-    }
-}
+use crate::{Digest, LinkKey, Member, PublicKey, Timestamp};
 
 impl Governance {
     /// What a validator that has accepted a loss in this epoch has yet to declare.
@@ -27,7 +20,9 @@ impl Governance {
 
     /// The member whose loss this declares, if it is news. Its own pending change is never replaced.
     pub(super) fn declarer_of_loss(&self, link_key: LinkKey, ready: &Ready) -> Option<&Member> {
-        if !self.configuration.knows_losses() || ready.subject != self.loss_subject(link_key) {
+        if !self.configuration.rules().losses_end_epochs
+            || ready.subject != self.loss_subject(link_key)
+        {
             return None;
         }
         let member = self.configuration.validators.iter().find(|it| it.link_key == link_key);

@@ -9,24 +9,17 @@ use std::time::Duration;
 use super::entry::Ready;
 use super::key_changes::PendingKeyChange;
 use super::state::Governance;
-use crate::{Configuration, LinkKey, Timestamp};
+use crate::{LinkKey, Timestamp};
 
 /// For how long declarations are fresh after they were called for: time to order one several times.
 const FRESH_TIME: Duration = Duration::from_secs(10);
 /// And for this many batch intervals more, since slow machines' declarations take longer.
 const FRESH_INTERVALS: u32 = 8;
 
-impl Configuration {
-    /// Whether declarations for an amendment or a move can lapse.
-    pub fn renews_declarations(&self) -> bool {
-        self.version >= 6
-    }
-}
-
 impl Governance {
     /// Whether the state says when declarations were called for.
     pub(super) fn has_call(&self) -> bool {
-        self.amendment.is_some() && self.configuration.renews_declarations()
+        self.amendment.is_some() && self.configuration.rules().fresh_declarations
     }
 
     /// Has every member declare anew, if an amendment is pending.
@@ -50,7 +43,9 @@ impl Governance {
     /// replaced by one that has failed.
     fn lapsing_since(&self, change: &PendingKeyChange) -> Option<Timestamp> {
         let is_plain_move = !change.is_in_place && !change.is_stolen_or_lost;
-        change.ready_since.filter(|_| is_plain_move && self.configuration.renews_declarations())
+        change
+            .ready_since
+            .filter(|_| is_plain_move && self.configuration.rules().fresh_declarations)
     }
 
     /// Whether a change is ready in a block dated `now`.

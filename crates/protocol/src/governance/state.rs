@@ -222,7 +222,7 @@ impl Governance {
         newest_version: u32,
     ) -> Vec<Ready> {
         let own = self.key_changes.values().filter(|it| it.member.link_key == link_key);
-        let supported = self.amendment.iter().filter(|it| it.next.version <= newest_version);
+        let supported = self.amendment.iter().filter(|it| it.next.is_supported_by(newest_version));
         let refill = self.root.iter().map(|last| last.block.0).map(Digest);
         let subjects = own.map(|it| it.hash).chain(supported.map(|it| it.hash)).chain(refill);
         let declarations = subjects.map(|subject| Ready { subject, is_history_whole });

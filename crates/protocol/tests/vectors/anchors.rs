@@ -25,7 +25,7 @@ fn with_added(parameters: Parameters) -> Parameters {
 
 fn handover(committee: &Committee, results: &BlockResults) -> Handover {
     let mut configuration = Configuration { version: 2, ..committee.configuration().clone() };
-    let results_root = committee.configuration().has_seals().then(|| range(results, 7).0);
+    let results_root = committee.configuration().rules().seals.then(|| range(results, 7).0);
     if results_root.is_some() {
         configuration.parameters = with_added(configuration.parameters);
     }

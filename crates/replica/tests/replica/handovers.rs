@@ -26,7 +26,10 @@ pub const LAST: Height = Height(45);
 
 /// The usual history, but that block 45 ends the epoch, and two more are ordered beyond it.
 pub fn history() -> History {
-    history_with(Change::RaiseVersion(7), Duration::from_millis(1))
+    history_with(
+        Change::RaiseVersion(tidewater_protocol::NEWEST_VERSION + 1),
+        Duration::from_millis(1),
+    )
 }
 
 /// The last three blocks are `gap` apart.

@@ -39,7 +39,7 @@ pub(crate) use wholeness::Wholeness;
 /// validator of version 3 may have only one, and drop other requests.
 fn lane_count(committee: &Committee) -> usize {
     let window = Peers::MAX_HELD_BYTES / Part::MAX_BYTES as usize;
-    let most = if committee.configuration().version > 3 { Part::LANES } else { 1 };
+    let most = if committee.configuration().rules().history_lanes { Part::LANES } else { 1 };
     window.div_ceil(committee.size()).next_power_of_two().min(most)
 }
 

@@ -52,7 +52,7 @@ impl WalletOwners {
         self.payment_count += 1;
         let is_due = world.scenario.has_odd_clients && self.payment_count.is_multiple_of(4);
         let reader = &hosts[HostId::first(home).index()].awake().filter(|_| is_due)?.reader;
-        reader.epochs().newest().configuration().has_holds().then_some(())?;
+        reader.epochs().newest().configuration().rules().holds.then_some(())?;
         let status = |id| reader.recently(None, |ledger, height| ledger.hold_status(id, height));
         let outlook = Outlook {
             now: world.clients_time(),

@@ -11,14 +11,14 @@ use crate::harness::{get, wait_until};
 fn wait_until_too_old(operators: &Operators, node: usize) {
     wait_until("it says what to install", || {
         let (code, body) = get(operators.testnet.configs[node].admin.listen, "/ready");
-        code == 503 && body.contains("Install a release that supports version 7")
+        code == 503 && body.contains("Install a release that supports version 8")
     });
 }
 
 #[test]
 fn a_validator_that_is_too_old_executes_nothing_more_and_says_what_to_install() {
     let mut operators = Operators::found([2, 2, 2, 1]);
-    operators.amend(vec![Change::RaiseVersion(7)]);
+    operators.amend(vec![Change::RaiseVersion(tidewater_protocol::NEWEST_VERSION + 1)]);
     wait_until("only the old one is awaited", || operators.governance().awaited().len() == 1);
     assert_eq!(operators.governance().awaited()[0].name, "validator-3");
     operators.go_without(3);
@@ -75,7 +75,7 @@ impl Machine for LosesShares {
 #[test]
 fn h9_a_leaver_that_lacks_the_next_version_passes_the_handover_on() {
     let mut operators = Operators::found([2; 4]);
-    for (node, is_deaf, newest_version) in [(1, true, 7), (3, false, 6)] {
+    for (node, is_deaf, newest_version) in [(1, true, 8), (3, false, 7)] {
         let machine = Box::new(move |honest, _: &_, _| {
             Box::new(LosesShares { honest, is_deaf }) as Box<dyn Machine>
         });
@@ -84,7 +84,7 @@ fn h9_a_leaver_that_lacks_the_next_version_passes_the_handover_on() {
         operators.testnet.wait_for_readiness(node, "ready");
     }
     let removal = Change::Remove(operators.governance_key(3).id());
-    operators.amend(vec![removal, Change::RaiseVersion(7)]);
+    operators.amend(vec![removal, Change::RaiseVersion(tidewater_protocol::NEWEST_VERSION + 1)]);
     operators.wait_for_epoch(1);
     wait_until_too_old(&operators, 3);
     operators.testnet.wait_for_readiness(0, "ready");

@@ -1,0 +1,103 @@
+//! What each version of the protocol does. This is the only place that compares versions.
+//!
+//! A version that a release has run is frozen: its history must give the same results for ever. So a
+//! new rule gets a field here, which is true from the newest version on.
+
+use crate::Configuration;
+
+/// The oldest protocol version. This build verifies its proofs and replays its history.
+pub const FIRST_VERSION: u32 = 1;
+/// The newest protocol version in which this build votes, and with which it founds networks.
+pub const NEWEST_VERSION: u32 = 7;
+
+/// The rules in which versions of the protocol differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rules {
+    /// The committee signs seals, and a results root in its handover.
+    pub seals: bool,
+    /// A payment can claim its reference (E22).
+    pub claims: bool,
+    /// This build votes. Otherwise only an earlier release does.
+    pub live: bool,
+    /// A claim can name its payers. Otherwise such a payment is one like any other.
+    pub named_payers: bool,
+    /// There are holds and policies.
+    pub holds: bool,
+    /// Validators tell each other their delays.
+    pub delay_reports: bool,
+    /// Validators serve history to a peer in several lanes.
+    pub history_lanes: bool,
+    /// There is a second room, for large holds (E25).
+    pub large_holds: bool,
+    /// A payment may have a group key (E32), and a settlement can claim.
+    pub group_keys: bool,
+    /// Members know the entries and the parameter of coded history.
+    pub coding: bool,
+    /// A very large committee has smaller bundles, so that one of every author fits a message (L4).
+    pub fitted_bundles: bool,
+    /// Clients bind their passes.
+    pub bound_passes: bool,
+    /// The ledger keeps rejections (E33).
+    pub kept_rejections: bool,
+    /// A hold notes which payees have not signed it, and its settlement judges their consent (E26).
+    pub late_consent: bool,
+    /// Only a policy needs room, so that a full room keeps nobody from stopping a thief (E20).
+    pub own_places: bool,
+    /// E31 outlasts a policy.
+    pub lasting_guards: bool,
+    /// Members that accept a loss end the epoch (G15).
+    pub losses_end_epochs: bool,
+    /// Declarations for an amendment or a move lapse (G16, G17).
+    pub fresh_declarations: bool,
+    /// The ledger has books, which pay each key once.
+    pub books: bool,
+}
+
+impl Rules {
+    /// The rules of this version.
+    pub const fn of(version: u32) -> Self {
+        Self {
+            seals: version >= 2,
+            claims: version >= 2,
+
+            live: version >= 3,
+            named_payers: version >= 3,
+
+            holds: version >= 4,
+            delay_reports: version >= 4,
+            history_lanes: version >= 4,
+
+            large_holds: version >= 5,
+            group_keys: version >= 5,
+            coding: version >= 5,
+            fitted_bundles: version >= 5,
+
+            bound_passes: version >= 6,
+            kept_rejections: version >= 6,
+            late_consent: version >= 6,
+            own_places: version >= 6,
+            lasting_guards: version >= 6,
+            losses_end_epochs: version >= 6,
+            fresh_declarations: version >= 6,
+
+            books: version >= 7,
+        }
+    }
+}
+
+impl Configuration {
+    /// The rules of its version.
+    pub fn rules(&self) -> Rules {
+        Rules::of(self.version)
+    }
+
+    /// Whether a build that supports versions up to `newest` knows its rules.
+    pub fn is_supported_by(&self, newest: u32) -> bool {
+        self.version <= newest
+    }
+
+    /// Whether only an earlier release votes in its epoch.
+    pub fn is_former(&self) -> bool {
+        !self.rules().live
+    }
+}
