@@ -57,6 +57,7 @@ pub fn action(committee: &Committee, transfer: &Transfer) -> Vec<String> {
             return paid.map(|it| format!("settle hold {hold} with {}", leg(it))).collect();
         }
         Ok(Action::Release { hold, .. }) => format!("release hold {hold}"),
+        Ok(Action::Note) => "use up its keys without paying".into(),
         Ok(Action::Freeze { wallet, currency, frozen, .. }) => {
             format!("{} the {currency} account of {wallet}", if frozen { "freeze" } else { "thaw" })
         }
@@ -83,7 +84,7 @@ pub fn terms(committee: &Committee, transfer: &Transfer) -> Vec<[String; 2]> {
     let lines = action(committee, transfer).into_iter().enumerate();
     let mut rows: Vec<_> = lines.map(|(index, line)| [label(index), line]).collect();
     let whose = if transfer.resolves() { "signer's reference" } else { "reference" };
-    rows.push([whose.into(), transfer.reference().to_text()]);
+    rows.push([whose.into(), transfer.reference_text()]);
     rows.extend((!transfer.memo().is_empty()).then(|| ["memo".into(), memo(transfer)]));
     rows
 }

@@ -6,7 +6,7 @@
 
 use tidewater_protocol::{
     Action, Currency, Leg, Order, Policy, PublicKey, Reference, Setting, Settings, Signatory,
-    Timestamp, Transfer, TransferError, TransferOrder, WalletId,
+    Timestamp, Transfer, TransferError, WalletId,
 };
 
 use crate::{Client, ReadError};
@@ -21,6 +21,8 @@ impl Client {
             signers,
             action,
             memo: Vec::new(),
+            claims: Vec::new(),
+            text: Vec::new(),
         }
     }
 
@@ -125,12 +127,5 @@ pub fn with_keys(
 
 /// The order with zeros in place of its signatures, as a plain transfer where that will do.
 pub fn unsigned(order: &Order) -> Result<Transfer, TransferError> {
-    let Action::Pay { legs } = &order.action else { return order.unsigned() };
-    let [Leg { from, to: payee, currency, amount }] = legs[..] else { return order.unsigned() };
-    if order.signers != [Signatory::first_key_of(from)] {
-        return order.unsigned();
-    }
-    let Order { network, reference, deadline, memo, .. } = order.clone();
-    let plain = TransferOrder { network, payee, currency, amount, reference, deadline, memo };
-    Transfer::assemble(plain.signed_bytes(from)?, &[0; 64])
+    order.shortest_unsigned()
 }

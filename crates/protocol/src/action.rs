@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, Currency, CurrencyRules, GovernanceEntry, HoldTerms, Policy, PublicKey, Secret,
-    Timestamp, TransferError, TransferId, WalletId, amount,
+    BookClaim, Committee, Currency, CurrencyRules, GovernanceEntry, HoldTerms, Policy, PublicKey,
+    Secret, Timestamp, TransferError, TransferId, WalletId, amount,
 };
 
 /// One movement of money.
@@ -112,6 +112,8 @@ pub enum Action {
         /// The order that placed it.
         hold: TransferId,
     },
+    /// Uses up the keys that its order claims, unpaid (B7).
+    Note,
 }
 
 impl Leg {
@@ -172,6 +174,26 @@ impl Action {
         deadline: Timestamp,
         committee: &Committee,
     ) -> Result<(), TransferError> {
+        self.check_with(signers, None, deadline, committee)
+    }
+
+    /// The same. An order has `claims`, if only none, if it has the tag that came with books.
+    pub(crate) fn check_with(
+        &self,
+        signers: &[Signatory],
+        claims: Option<&[BookClaim]>,
+        deadline: Timestamp,
+        committee: &Committee,
+    ) -> Result<(), TransferError> {
+        let listed = claims.unwrap_or_default();
+        BookClaim::check_all(listed, signers)?;
+        // A wallet may sign only to claim (B2), as a group key did before (E32).
+        let is_claimant =
+            |it| listed.iter().any(|claim| signers[claim.signer as usize].wallet == it);
+        let parties = |legs| match claims {
+            Some(_) => signers,
+            None => without_group_key(legs, signers, deadline, committee),
+        };
         check_strength(signers.iter().flat_map(|signer| [signer.wallet, signer.key]))?;
         let is_policy = matches!(self, Self::Change { setting: Setting::Policy(_), .. });
         if (is_policy || self.terms().is_some()) && !committee.configuration().rules().holds {
@@ -184,7 +206,7 @@ impl Action {
         match *self {
             Self::Pay { ref legs } => {
                 check_legs(legs, committee)?;
-                check_parties(legs, signers, deadline, committee)
+                check_parties(legs, parties(legs), is_claimant, committee)
             }
             Self::Change { wallet, currency, ref setting, .. } => {
                 rules_of(currency, committee)?;
@@ -194,6 +216,9 @@ impl Action {
                 check_strength([wallet])?;
                 check_sole_party(rules_of(currency, committee)?.issuer, signers, committee)
             }
+            Self::Govern { .. } if claims.is_some() => {
+                Err(TransferError::Malformed("a governance entry has no claim and no text"))
+            }
             Self::Govern { ref entry } if !entry.is_known_to(committee.configuration()) => {
                 Err(MALFORMED)
             }
@@ -201,13 +226,20 @@ impl Action {
             Self::Hold { ref terms } if terms.expiry > deadline + HoldTerms::MAX_LIFE => {
                 Err(TransferError::Malformed("a hold lasts 30 days at most"))
             }
-            Self::Hold { ref terms } => check_parties(&terms.legs, signers, deadline, committee),
+            Self::Hold { ref terms } => {
+                check_parties(&terms.legs, parties(&terms.legs), is_claimant, committee)
+            }
             Self::Settle { ref terms, ref amounts, secret, .. } => {
                 terms.check_settlement(amounts, secret)?;
-                let signers = without_group_key(&terms.legs, signers, deadline, committee);
-                check_sole_party(terms.resolver, signers, committee)
+                check_resolver(terms.resolver, parties(&terms.legs), is_claimant, committee)
             }
-            Self::Release { .. } => check_sole_party(signers[0].wallet, signers, committee),
+            Self::Release { .. } => {
+                check_resolver(signers[0].wallet, signers, is_claimant, committee)
+            }
+            Self::Note if listed.is_empty() => {
+                Err(TransferError::Malformed("a note needs a claim"))
+            }
+            Self::Note => check_signers([], is_claimant, signers, committee),
         }
     }
 }
@@ -222,16 +254,28 @@ fn check_legs(legs: &[Leg], committee: &Committee) -> Result<(), TransferError> 
     legs.iter().try_for_each(|leg| leg.check(committee))
 }
 
-/// Every debited wallet must sign, and any credited one may. So may a group key, if the payment claims.
+/// Every debited wallet must sign, and any credited or claiming one may.
 fn check_parties(
     legs: &[Leg],
     signers: &[Signatory],
-    deadline: Timestamp,
+    is_claimant: impl Fn(WalletId) -> bool,
     committee: &Committee,
 ) -> Result<(), TransferError> {
-    let signers = without_group_key(legs, signers, deadline, committee);
     let is_party = |wallet| legs.iter().any(|leg| leg.from == wallet || leg.to == wallet);
-    check_signers(legs.iter().map(|leg| leg.from), is_party, signers, committee)
+    let may_sign = |wallet| is_party(wallet) || is_claimant(wallet);
+    check_signers(legs.iter().map(|leg| leg.from), may_sign, signers, committee)
+}
+
+/// The wallet that ends a hold signs first, and claiming ones may follow.
+fn check_resolver(
+    wallet: WalletId,
+    signers: &[Signatory],
+    is_claimant: impl Fn(WalletId) -> bool,
+    committee: &Committee,
+) -> Result<(), TransferError> {
+    check_signers([wallet], |it| it == wallet || is_claimant(it), signers, committee)?;
+    let is_first = signers[0].wallet == wallet;
+    is_first.then_some(()).ok_or(TransferError::Malformed("the resolver signs first"))
 }
 
 fn without_group_key<'a>(

@@ -2,7 +2,7 @@
 //!
 //! A transfer has no field to spare, so the sign of a claim is the fraction of its deadline's second.
 //! That fraction also counts the payers, to whom the reference belongs. They are the first signers.
-//! Plain transfers never claim, whatever their deadline.
+//! Plain transfers never claim so, whatever their deadline, and nor do the layouts that came with [books](crate::BookClaim).
 
 use std::ops::Deref;
 use std::time::Duration;
@@ -46,7 +46,10 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
         self.deadline().payer_count().is_some_and(|count| {
             let named = self.signers().take(count).filter(|signer| is_debited(signer.wallet));
             let is_payment = !self.resolves() && self.legs().next().is_some();
-            self.plain_leg().is_none() && is_payment && named.count() == count
+            self.plain_leg().is_none()
+                && !self.needs_books()
+                && is_payment
+                && named.count() == count
         })
     }
 

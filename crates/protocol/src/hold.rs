@@ -114,7 +114,9 @@ impl Action {
                 let paid = held.zip(amounts).map(|(&leg, &amount)| Leg { amount, ..leg });
                 back.chain(paid.filter(|leg| leg.amount > 0)).collect()
             }
-            Self::Change { .. } | Self::Freeze { .. } | Self::Govern { .. } => Vec::new(),
+            Self::Change { .. } | Self::Freeze { .. } | Self::Govern { .. } | Self::Note => {
+                Vec::new()
+            }
         }
     }
 }

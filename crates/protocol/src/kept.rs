@@ -11,8 +11,8 @@ impl Rejection {
     /// Whether it is kept, if its order names its payers. The others say that the payers have not
     /// given the order, that the reference is used up already, or that there is nowhere to keep it.
     pub fn is_kept(self) -> bool {
-        use Rejection::{ApprovalRequired, DuplicateReference, NoAccount, WrongKey};
-        !matches!(self, WrongKey | ApprovalRequired | DuplicateReference | NoAccount)
+        use Rejection::{ApprovalRequired, DuplicateReference, NoAccount, StaleBook, WrongKey};
+        !matches!(self, WrongKey | ApprovalRequired | DuplicateReference | NoAccount | StaleBook)
     }
 }
 

@@ -19,6 +19,7 @@ mod attestation;
 mod bans;
 mod batch;
 mod block;
+mod book;
 mod bound_pass;
 mod bundle;
 mod claim;
@@ -72,6 +73,7 @@ pub use block::{
     Block, BlockBody, BlockDigest, BlockHeader, BlockRef, Bundled, Commit, CommitCertificate,
     CommitError, CommitVote, QuorumCertificate, Rank, Vote,
 };
+pub use book::{BookClaim, BookEntry, BookStatus, Head};
 pub use bound_pass::BoundPass;
 pub use bundle::{Bundle, BundleCertificate, BundleDigest};
 pub use coding::{Coding, Duty, Keep, KeptPieces, PIECE_COUNT, PIECES_NEEDED, PieceSet};

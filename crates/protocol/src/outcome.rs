@@ -35,7 +35,7 @@ pub enum Rejection {
     /// The change, freeze or governance entry does not carry the next sequence number.
     #[error("the sequence number is not the next one")]
     WrongSequence = 7,
-    /// The account to be frozen or thawed does not exist, or that of a named payer (E33).
+    /// The account to be frozen or thawed does not exist, or that of a named payer (E33), or a claiming wallet has none (B3).
     #[error("there is no such account")]
     NoAccount = 8,
     /// Too few members have signed the governance entry.
@@ -59,7 +59,7 @@ pub enum Rejection {
     /// The credit would open an account, and the currency has as many new ones as it may.
     #[error("the currency has no room for another account")]
     TooManyAccounts = 15,
-    /// It claims its reference, and a debited wallet has lately used that up by another order that did.
+    /// It claims a key or its reference, and the wallet has lately used that up.
     #[error("another transfer has paid this reference; do not pay it again")]
     DuplicateReference = 16,
     /// No hold with this id, these terms and this memo is open.
@@ -76,11 +76,14 @@ pub enum Rejection {
     /// Too few of a policy's keys have signed, and its daily limit does not cover the order.
     #[error("more of the wallet's keys must sign; the daily limit does not cover this")]
     ApprovalRequired = 20,
+    /// It claims a key with a head that its wallet's book has not had lately.
+    #[error("the copy of the wallet's book is out of date; catch up, search it and sign again")]
+    StaleBook = 21,
 }
 
 impl Rejection {
     /// Every reason, in the order of their numbers.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::InsufficientFunds,
         Self::Overflow,
         Self::BelowReserve,
@@ -101,6 +104,7 @@ impl Rejection {
         Self::HoldExpired,
         Self::TooManyHolds,
         Self::ApprovalRequired,
+        Self::StaleBook,
     ];
 }
 

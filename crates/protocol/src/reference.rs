@@ -1,8 +1,10 @@
 //! A transfer's reference, as people write and read it (sdk/README.md).
 
+use std::ops::Deref;
+
 use icu_normalizer::ComposingNormalizerBorrowed;
 
-use crate::{Digest, Reference};
+use crate::{Digest, Reference, Transfer};
 
 /// Where the hyphens of a UUID stand.
 const HYPHENS: [usize; 4] = [8, 13, 18, 23];
@@ -25,10 +27,7 @@ impl Reference {
         {
             return None;
         }
-        let hyphens: Vec<_> = text.match_indices('-').map(|(place, _)| place).collect();
-        if (hyphens.is_empty() || hyphens == HYPHENS)
-            && let Ok(uuid) = text.replace('-', "").parse()
-        {
+        if let Some(uuid) = Self::from_uuid(text) {
             return Some(uuid);
         }
         let mut bytes = [0; 16];
@@ -37,6 +36,19 @@ impl Reference {
             None => bytes.copy_from_slice(&Digest::sha256(text.as_bytes()).0[..16]),
         }
         (!text.is_empty()).then_some(Self(bytes))
+    }
+
+    fn from_uuid(text: &str) -> Option<Self> {
+        let hyphens: Vec<_> = text.match_indices('-').map(|(place, _)| place).collect();
+        (hyphens.is_empty() || hyphens == HYPHENS).then(|| text.replace('-', "").parse().ok())?
+    }
+
+    /// What a transfer under the reference of this text carries, so that readers can show it. That is
+    /// nothing if the 16 bytes show it, or if it is too long.
+    pub fn text_to_carry(text: &str) -> &[u8] {
+        let is_shown = text.len() <= size_of::<Self>() && text.is_ascii();
+        let is_needless = is_shown || Self::from_uuid(text).is_some();
+        if is_needless || text.len() > Transfer::MAX_TEXT_BYTES { &[] } else { text.as_bytes() }
     }
 
     /// The text that it was made from, where it holds that text, and otherwise a UUID.
@@ -48,6 +60,15 @@ impl Reference {
         let mut uuid = self.to_string();
         HYPHENS.into_iter().for_each(|place| uuid.insert(place, '-'));
         uuid
+    }
+}
+
+impl<B: Deref<Target = [u8]>> Transfer<B> {
+    /// Its reference, for people. Anyone can sign any [text](Self::text), so that is shown only if it gives the reference.
+    pub fn reference_text(&self) -> String {
+        let (reference, text) = (self.reference(), str::from_utf8(self.text()).ok());
+        let text = text.filter(|text| Reference::from_text(text) == Some(reference));
+        text.map_or_else(|| reference.to_text(), str::to_owned)
     }
 }
 

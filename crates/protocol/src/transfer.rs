@@ -9,10 +9,12 @@
 //!         | tag   | network | sender | payee | currency | amount | reference | deadline | memo size | memo | signature
 //! ```
 //!
+//! Under a second tag it claims its reference, and has `head | text size | text` before the memo.
+//!
 //! Every signature is plain Ed25519 over everything before the signatures, judged by ZIP-215.
 
 use std::fmt;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -20,14 +22,16 @@ use bytes::Bytes;
 use crate::codec::{self, byte_string};
 use crate::order::{self, Layout};
 use crate::{
-    Action, Committee, Currency, Digest, GovernanceEntry, KeyProof, Leg, NetworkId, PublicKey,
-    Signatory, Timestamp, WalletId,
+    Action, BookClaim, Committee, Currency, Digest, GovernanceEntry, Head, KeyProof, Leg,
+    NetworkId, PublicKey, Signatory, Timestamp, WalletId,
 };
 
 /// The length of the format letter and network id together, then that letter.
 /// Read this way the signed bytes begin with a length-prefixed namespace,
 /// which is the only shape that the batch verifier accepts.
 const TAG: [u8; 2] = [17, b'T'];
+/// That of a plain transfer that claims its reference in its sender's book.
+const CLAIMING_TAG: [u8; 2] = [17, b'C'];
 const NETWORK_AT: usize = 2;
 const SENDER_AT: usize = 18;
 const CURRENCY_AT: usize = 82;
@@ -35,6 +39,9 @@ const REFERENCE_AT: usize = 93;
 const DEADLINE_AT: usize = 109;
 const MEMO_SIZE_AT: usize = 117;
 const MEMO_AT: usize = 119;
+const HEAD_AT: usize = MEMO_AT;
+const TEXT_SIZE_AT: usize = HEAD_AT + size_of::<Head>();
+const TEXT_AT: usize = TEXT_SIZE_AT + 1;
 pub(crate) const SIGNATURE_BYTES: usize = 64;
 /// Nothing weighs more for its size than an applicant with empty names, which takes a little more.
 const LEAST_BYTES_PER_WEIGHT: usize = 2;
@@ -122,13 +129,34 @@ pub struct TransferOrder {
 impl TransferOrder {
     /// The bytes for `sender` to sign, with any Ed25519 signer.
     pub fn signed_bytes(&self, sender: WalletId) -> Result<Vec<u8>, TransferError> {
+        self.write(TAG, sender, &[])
+    }
+
+    /// The same for a transfer that claims its reference in the sender's book, whose copy had this
+    /// `head` when it was searched. For `text`, see [`Reference::text_to_carry`].
+    pub fn claiming_bytes(
+        &self,
+        sender: WalletId,
+        head: Head,
+        text: &[u8],
+    ) -> Result<Vec<u8>, TransferError> {
+        self.write(CLAIMING_TAG, sender, &[&head.0[..], &[text_size(text)?], text].concat())
+    }
+
+    fn write(
+        &self,
+        tag: [u8; 2],
+        sender: WalletId,
+        claim: &[u8],
+    ) -> Result<Vec<u8>, TransferError> {
         let memo_size = u16::try_from(self.memo.len())
             .ok()
             .filter(|&size| usize::from(size) <= Transfer::MAX_MEMO_BYTES)
             .ok_or(TransferError::MemoTooLong)?;
-        let mut bytes = Vec::with_capacity(Transfer::MIN_BYTES + self.memo.len());
-        codec::encode_into(&(TAG, self.network, sender, self.payee, self.currency), &mut bytes);
+        let mut bytes = Vec::with_capacity(Transfer::MIN_BYTES + claim.len() + self.memo.len());
+        codec::encode_into(&(tag, self.network, sender, self.payee, self.currency), &mut bytes);
         codec::encode_into(&(self.amount, self.reference, self.deadline, memo_size), &mut bytes);
+        bytes.extend_from_slice(claim);
         bytes.extend_from_slice(&self.memo);
         Ok(bytes)
     }
@@ -141,6 +169,8 @@ pub struct Transfer<B = Bytes>(pub(crate) B);
 impl Transfer {
     /// The longest memo.
     pub const MAX_MEMO_BYTES: usize = 4096;
+    /// The longest text of a reference.
+    pub const MAX_TEXT_BYTES: usize = u8::MAX as usize;
     /// The size of the smallest transfer: a plain one without a memo.
     pub const MIN_BYTES: usize = MEMO_AT + SIGNATURE_BYTES;
     /// The size of the largest governance entry. Its weight grows with its size.
@@ -182,20 +212,20 @@ impl Transfer {
 
     /// Checks the layout of the transfer that `bytes` begins with, and gives its size.
     pub(crate) fn measure(bytes: &[u8]) -> Result<usize, TransferError> {
-        if bytes.starts_with(&order::TAG) {
+        if Layout::is_of(bytes) {
             return Layout::measure(bytes);
         }
-        if bytes.len() < MEMO_AT {
-            return Err(TransferError::Malformed("too short"));
-        }
-        if !bytes.starts_with(&TAG) {
+        let text = plain_text(bytes).filter(|_| bytes.len() >= MEMO_AT);
+        let memo_at = text.ok_or(TransferError::Malformed("too short"))?.end;
+        if !bytes.starts_with(&TAG) && !bytes.starts_with(&CLAIMING_TAG) {
             return Err(TransferError::Malformed("unknown format tag"));
         }
         if Currency::new(field(bytes, CURRENCY_AT)).is_err() {
             return Err(TransferError::Malformed("the currency is not three capital letters"));
         }
-        let size = Self::MIN_BYTES + usize::from(u16::from_le_bytes(field(bytes, MEMO_SIZE_AT)));
-        if size > Self::MIN_BYTES + Self::MAX_MEMO_BYTES {
+        let memo_bytes = usize::from(u16::from_le_bytes(field(bytes, MEMO_SIZE_AT)));
+        let size = memo_at + memo_bytes + SIGNATURE_BYTES;
+        if memo_bytes > Self::MAX_MEMO_BYTES {
             return Err(TransferError::MemoTooLong);
         }
         if size - SIGNATURE_BYTES > bytes.len() {
@@ -240,13 +270,18 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
         if self.network() != committee.network() {
             return Err(TransferError::WrongNetwork);
         }
+        if self.needs_books() && !committee.configuration().rules().books {
+            return Err(TransferError::Malformed("claims and texts need protocol version 7"));
+        }
         if let Some(leg) = self.plain_leg() {
             return leg.check(committee);
         }
         if self.0.len() > committee.parameters().max_batch_bytes as usize {
             return Err(TransferError::Malformed("it is larger than a batch"));
         }
-        self.action()?.check(&self.signers().collect::<Vec<_>>(), self.deadline(), committee)?;
+        let (signers, claims) = (Vec::from_iter(self.signers()), self.claims().map(|it| it.1));
+        let claims = self.needs_books().then(|| Vec::from_iter(claims));
+        self.action()?.check_with(&signers, claims.as_deref(), self.deadline(), committee)?;
         self.missing_signers().next().map_or(Ok(()), |_| Err(TransferError::MissingSignature))
     }
 
@@ -385,9 +420,42 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
         Timestamp(u64::from_le_bytes(field(&self.0, offset)))
     }
 
+    /// Whether it has one of the tags that came with books. Its deadline then claims nothing.
+    #[inline]
+    pub fn needs_books(&self) -> bool {
+        self.0.starts_with(&CLAIMING_TAG) || self.0.starts_with(&order::CLAIMING_TAG)
+    }
+
+    /// The keys that it claims, each with the wallet in whose book (B2).
+    pub fn claims(&self) -> impl Iterator<Item = (WalletId, BookClaim)> + Clone {
+        let key = self.reference();
+        let own = self.plain_head().map(|head| (self.sender(), BookClaim { signer: 0, head, key }));
+        let listed = self.order().map_or(&[][..], |order| order.claims(&self.0));
+        own.into_iter().chain(listed.iter().map(BookClaim::from_bytes).map(|claim| {
+            let signer = self.signers().nth(claim.signer.into()).expect("the layout was checked");
+            (signer.wallet, claim)
+        }))
+    }
+
+    /// The head with which a plain transfer claims its reference, if it does.
+    #[inline]
+    pub fn plain_head(&self) -> Option<Head> {
+        self.0.starts_with(&CLAIMING_TAG).then(|| Head(field(&self.0, HEAD_AT)))
+    }
+
+    /// What its signers give as the text of its reference. Show [`Self::reference_text`] instead.
+    pub fn text(&self) -> &[u8] {
+        &self.0[self.order().map_or_else(|| self.plain_text(), |order| order.text)]
+    }
+
+    fn plain_text(&self) -> Range<usize> {
+        plain_text(&self.0).expect("the layout was checked")
+    }
+
     /// The signers' free text.
     pub fn memo(&self) -> &[u8] {
-        &self.signed_bytes()[self.order().map_or(MEMO_AT, |order| order.memo.start)..]
+        let start = self.order().map_or_else(|| self.plain_text().end, |order| order.memo.start);
+        &self.signed_bytes()[start..]
     }
 
     /// The memo as text if it is UTF-8, and otherwise as `0x` and hexadecimal digits.
@@ -408,7 +476,20 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
 
 #[inline]
 fn layout_of(bytes: &[u8]) -> Option<Layout> {
-    bytes.starts_with(&order::TAG).then(|| Layout::of(bytes))?
+    Layout::is_of(bytes).then(|| Layout::of(bytes))?
+}
+
+/// Where a plain transfer's text lies, if its size is there. The memo follows it.
+#[inline]
+fn plain_text(bytes: &[u8]) -> Option<Range<usize>> {
+    match bytes.starts_with(&CLAIMING_TAG) {
+        true => Some(TEXT_AT..TEXT_AT + usize::from(*bytes.get(TEXT_SIZE_AT)?)),
+        false => Some(MEMO_AT..MEMO_AT),
+    }
+}
+
+pub(crate) fn text_size(text: &[u8]) -> Result<u8, TransferError> {
+    text.len().try_into().map_err(|_| TransferError::Malformed("a text has at most 255 bytes"))
 }
 
 /// `None` if the currency is not a code. A plain transfer holds its leg in these same bytes.

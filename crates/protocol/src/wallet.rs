@@ -8,7 +8,7 @@ use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography_curve25519::signing::SigningKey;
 use serde::{Deserialize, Serialize};
 
-use crate::{Transfer, TransferError, TransferOrder, WalletId, codec};
+use crate::{Head, Transfer, TransferError, TransferOrder, WalletId, codec};
 
 impl WalletId {
     /// An id that no account can have. Its balance is public, and shows the ledger's height and time.
@@ -60,7 +60,20 @@ impl WalletKey {
 
     /// Signs an order to pay from this wallet.
     pub fn sign(&self, order: &TransferOrder) -> Result<Transfer, TransferError> {
-        let signed_bytes = order.signed_bytes(self.id())?;
+        self.complete(order.signed_bytes(self.id())?)
+    }
+
+    /// The same, but it claims its reference in this wallet's book. See [`TransferOrder::claiming_bytes`].
+    pub fn sign_claiming(
+        &self,
+        order: &TransferOrder,
+        head: Head,
+        text: &[u8],
+    ) -> Result<Transfer, TransferError> {
+        self.complete(order.claiming_bytes(self.id(), head, text)?)
+    }
+
+    fn complete(&self, signed_bytes: Vec<u8>) -> Result<Transfer, TransferError> {
         let signature = self.signature(&signed_bytes);
         Transfer::assemble(signed_bytes, &signature)
     }

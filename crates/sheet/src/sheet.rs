@@ -170,6 +170,8 @@ impl Layout {
             signers,
             action,
             memo: memo.into(),
+            claims: Vec::new(),
+            text: Vec::new(),
         };
         tidewater_client::unsigned(&order)?.check_fields(committee)?;
         let instruction =

@@ -275,6 +275,8 @@ impl TestNetwork {
             signers: signers.iter().map(signer).collect(),
             action,
             memo: Vec::new(),
+            claims: Vec::new(),
+            text: Vec::new(),
         }
     }
 

@@ -75,7 +75,16 @@ impl Treasurers {
             reference.0[..8].copy_from_slice(&serial);
         }
         let deadline = if self.one_in(4) { deadline.claiming(1) } else { deadline };
-        let order = Order { network: self.network, reference, deadline, signers, action, memo };
+        let order = Order {
+            network: self.network,
+            reference,
+            deadline,
+            signers,
+            action,
+            memo,
+            claims: Vec::new(),
+            text: Vec::new(),
+        };
         if let Action::Hold { terms } = &order.action {
             self.holds.push_front((
                 order.unsigned().expect("it is small").id(),

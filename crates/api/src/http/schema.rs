@@ -69,6 +69,7 @@ pub enum Rejection {
     HoldExpired,
     TooManyHolds,
     ApprovalRequired,
+    StaleBook,
 }
 
 /// A key that signs, and the wallet for which it does.
@@ -117,6 +118,8 @@ pub enum Action {
         terms: HoldTerms,
         hold: String,
     },
+    /// Uses up the keys that its order claims, unpaid.
+    Note,
 }
 
 /// What a hold keeps, for whom, and who decides until when.

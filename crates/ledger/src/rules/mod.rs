@@ -100,6 +100,7 @@ impl Entry<'_> {
             Action::Freeze { wallet, currency, sequence, frozen } => {
                 self.freeze(signers, wallet, currency, sequence, frozen)
             }
+            Action::Note => Ok(()),
             Action::Govern { ref entry } => self.govern(signers[0].key, entry).map_err(Into::into),
         };
         result.map_or_else(Outcome::rejected, |()| Outcome::Applied)

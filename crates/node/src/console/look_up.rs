@@ -189,7 +189,7 @@ impl Finder {
             }
             Outcome::Rejected { reason, .. } => Some(reason.to_string()),
         };
-        let (reference, memo) = (transfer.reference().to_text(), transfer.memo_text());
+        let (reference, memo) = (transfer.reference_text(), transfer.memo_text());
         let (id, action) = (transfer.id(), transfer.action().ok());
         Line { id, position, height, timestamp, rejection, legs, action, reference, memo }
     }

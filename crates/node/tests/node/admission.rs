@@ -74,6 +74,8 @@ fn no_mix_of_copies_in_a_request_has_the_sound_one_refused_for_a_signature() {
             signers: plain.signers().collect(),
             action: Action::Pay { legs: plain.legs().collect() },
             memo: Vec::new(),
+            claims: Vec::new(),
+            text: Vec::new(),
         };
         let draft = order.unsigned().unwrap();
         let forgery = draft.with_signature(payer().id(), &plain.signature()).unwrap();

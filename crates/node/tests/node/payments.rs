@@ -29,6 +29,8 @@ fn signed(testnet: &Testnet, seeds: &[(u8, u8)], action: Action) -> Transfer {
         signers: seeds.iter().map(signer).collect(),
         action,
         memo,
+        claims: Vec::new(),
+        text: Vec::new(),
     };
     seeds.iter().fold(order.unsigned().unwrap(), |it, &(_, by)| key(by).cosign(&it).unwrap())
 }

@@ -84,6 +84,8 @@ impl GovernanceEntry {
     /// is the validator's link key. For the others any key will do, and it needs no wallet.
     pub fn order(self, network: NetworkId, submitter: PublicKey, deadline: Timestamp) -> Order {
         Order {
+            claims: Vec::new(),
+            text: Vec::new(),
             network,
             reference: Reference([0; 16]),
             deadline,

@@ -49,6 +49,8 @@ pub enum Kind {
     HoldStatus = 21,
     /// Whether an account is frozen.
     FreezeStatus = 22,
+    /// The head of a wallet's book.
+    BookStatus = 23,
 }
 
 /// How many signers make a statement certain.

@@ -124,7 +124,7 @@ pub fn vectors() -> Value {
         "genesis": genesis,
         "orders": orders(&committee),
         "refused_orders": refused_orders(&committee),
-        "outcomes": outcomes()[17..],
+        "outcomes": outcomes()[17..21],
         "settings": settings.map(|it| statement(&committee, it)),
         "supply": statement(&committee, Supply(Balance { wallet: wallet(9).id(), ..balance })),
         "freeze": statement(&committee, FreezeStatus(Balance { amount: 1, ..balance })),

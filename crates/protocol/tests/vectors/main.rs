@@ -4,6 +4,7 @@
 
 mod anchors;
 mod blocks;
+mod books;
 mod dates;
 mod governance;
 mod handovers;
@@ -228,6 +229,7 @@ fn vectors() -> Value {
         "blocks": blocks::vectors(&committee, &transfers[0].1),
         "dates": dates::vectors(&committee),
         "holds": holds::vectors(),
+        "books": books::vectors(),
         "outcomes": payments::outcomes()[..17],
         "addresses": payments::addresses(),
         "bad_addresses": payments::bad_addresses(),

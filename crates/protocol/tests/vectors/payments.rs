@@ -36,7 +36,16 @@ pub fn order(committee: &Committee, seeds: &Seeds, action: Action) -> Order {
     let signer = |&(owner, key)| Signatory { wallet: wallet(owner).id(), key: wallet(key).id() };
     let (network, signers) = (committee.network(), seeds.iter().map(signer).collect());
     let (reference, memo) = (Reference([0x20; 16]), "INV-42".into());
-    Order { network, reference, deadline: NOON, signers, action, memo }
+    Order {
+        network,
+        reference,
+        deadline: NOON,
+        signers,
+        action,
+        memo,
+        claims: Vec::new(),
+        text: Vec::new(),
+    }
 }
 
 pub fn sign(order: &Order, seeds: &Seeds) -> Transfer {

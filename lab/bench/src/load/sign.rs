@@ -123,8 +123,16 @@ impl Signer {
         let mut indices = vec![payment.from, provider];
         indices.dedup();
         let signers = indices.iter().map(|&it| Signatory::first_key_of(terms.wallet(it))).collect();
-        let order =
-            Order { network, reference, deadline, signers, action: Action::Pay { legs }, memo };
+        let order = Order {
+            network,
+            reference,
+            deadline,
+            signers,
+            action: Action::Pay { legs },
+            memo,
+            claims: Vec::new(),
+            text: Vec::new(),
+        };
         let unsigned = order.unsigned().expect("scenarios bound the memo");
         let bytes = unsigned.signed_bytes();
         let signatures = indices.iter().map(|&it| terms.keyring.sign(it, bytes, &mut self.nonces));

@@ -309,6 +309,7 @@ impl Replay {
                     .then_some(())?;
                 self.resolve(transfer, (hold, terms), Some(amounts), now)
             }
+            Action::Note => Ok(()),
             Action::Release { ref terms, hold } => self.resolve(transfer, (hold, terms), None, now),
             Action::Change { wallet, currency, sequence, ref setting } => {
                 let approvers = policies::approvers_of_change(wallet, signers, setting)?;
