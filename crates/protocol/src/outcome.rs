@@ -156,15 +156,13 @@ impl Outcome {
     }
 }
 
-/// For people, who count legs from 1.
+/// Legs count from 0, as in every interface. Leg 0 is not named, since most orders have no other.
 impl fmt::Display for Outcome {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Applied => write!(formatter, "applied"),
             Self::Rejected { reason, leg: 0 } => write!(formatter, "rejected: {reason}"),
-            Self::Rejected { reason, leg } => {
-                write!(formatter, "rejected at leg {}: {reason}", leg + 1)
-            }
+            Self::Rejected { reason, leg } => write!(formatter, "rejected at leg {leg}: {reason}"),
         }
     }
 }

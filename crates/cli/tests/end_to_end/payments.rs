@@ -95,6 +95,9 @@ fn a_provider_that_is_short_of_pesos_keeps_no_dollars() {
     }
     let rejected = folder.run(&format!("--json submit {digits}")).json(3);
     assert_eq!(outcome(&rejected), &json!({ "rejected": "insufficient_funds", "leg": 1 }));
+    let text = folder.run(&format!("submit {digits}")).output;
+    assert!(text.contains("rejected at leg 1:"), "{text}");
+    assert!(text.contains("leg 1      10000000.01 MXN"), "{text}");
     folder.assert_balance(PROVIDER, 100_000_000);
     let nine_legs = format!("--leg {ALICE} {BOB} 1 USD ").repeat(9);
     folder.run(&format!("payment draft {nine_legs}")).assert_fails_with("at most 8 legs");
