@@ -711,3 +711,6 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [vetoes-4: the gateway read the debits for each invalid transaction](vetoes-4-a-reading-for-each-invalid-transaction.md)
 - [waits-1: SIGTERM did not end a validator whose syncs hung](waits-1-sigterm-while-syncs-hang.md)
 - [waits-2: the signer's first address hid the others](waits-2-one-timeout-for-the-signers-addresses.md)
+- [wild-1: the connector's first start emptied the bank's own tables](wild-1-a-table-is-adopted-by-its-name.md)
+- [user-1: `submit` blamed the wrong leg](user-1-legs-counted-two-ways.md)
+- [strain-4: a proof that was made at a handover never verified](strain-4-a-proof-at-a-handover.md)

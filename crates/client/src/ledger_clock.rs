@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use tidewater_protocol::Timestamp;
 
-use crate::waits::{LEAST_GAP, REFRESH_INTERVAL};
+use crate::waits::{LEAST_GAP, POLL_INTERVAL, REFRESH_INTERVAL};
 use crate::{Client, ReadError};
 
 /// The ledger may be this far ahead when every clock is as good as it needs to be.
@@ -92,6 +92,17 @@ impl Client {
             }
         }
         Ok(self.now().await)
+    }
+
+    /// Waits for a block that is dated at or after a moment that has only just passed. An idle
+    /// network's newest block is up to 2 s old. If none comes, the read that follows says so.
+    pub(crate) async fn await_block_after(&self, moment: Option<Timestamp>) {
+        let Some(moment) = moment else { return };
+        while (moment..moment + PATIENCE).contains(&SystemTime::now().into())
+            && Box::pin(self.block_time()).await.is_some_and(|time| time < moment)
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Any balance shows the time of its block.

@@ -79,6 +79,7 @@ pub use proof::{Proof, ProofError, Proven};
 pub use reads::{
     Bookmark, Checkpoint, Follower, NotInLog, Resolution, StatementEvidence, WalletFollower,
 };
+pub use refresh::MAX_AGE as MAX_HANDOVER_DELAY;
 pub use saved_handovers::{Forgery, SavedHandovers};
 pub use signer::{SignError, Signer};
 pub use statement::{AccountStatement, StatementLine, harmless_cell};

@@ -113,6 +113,7 @@ impl Client {
         currency: Currency,
         at: Option<Timestamp>,
     ) -> Result<Proof, ReadError> {
+        self.await_block_after(at).await;
         let balance = self.confirmed_balance(wallet, currency).await?.into_inner();
         let settings = self.settings_beside(balance.statement).await?.into_inner();
         let movements = self.movements_since(at, balance.statement).await?;
@@ -140,6 +141,7 @@ impl Client {
         currency: Currency,
         at: Option<Timestamp>,
     ) -> Result<Proof, ReadError> {
+        self.await_block_after(at).await;
         let closing = self.confirmed_supply(currency).await?.into_inner();
         let movements = self.movements_since(at, closing.statement.0).await?;
         Ok(Proof(Claim::Supply { closing, movements }))

@@ -16,8 +16,9 @@ use crate::dissent::Witness;
 use crate::roster::{Directory, Roster};
 use crate::waits::{LEAST_GAP, REFRESH_INTERVAL};
 
-/// A client that has not refreshed for this long believes nothing until it has.
-const MAX_AGE: Duration = Duration::from_secs(60);
+/// A client that has not refreshed for this long believes nothing until it has. So it may take the word of
+/// retired keys for this long after their handover (K3).
+pub const MAX_AGE: Duration = Duration::from_secs(60);
 
 /// Shared by the clients of one [`Network`](crate::Network), so that only one of them asks.
 #[derive(Debug, Default)]

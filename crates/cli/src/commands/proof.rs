@@ -7,7 +7,8 @@ use clap::Args;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewater_client::{
-    AccountStatement, Client, Proof, ProofError, Proven, ReadError, SavedHandovers,
+    AccountStatement, Client, MAX_HANDOVER_DELAY, Proof, ProofError, Proven, ReadError,
+    SavedHandovers,
 };
 use tidewater_protocol::{Committee, Currency, Epochs, ReceiptError, Timestamp};
 
@@ -111,7 +112,9 @@ impl Verify {
             "cannot verify it: the handovers up to its epoch, or up to the trusted one, are missing; \
              `tidewater status` fetches them"
         );
-        let end = epochs.handovers_after(proof.epoch()).first().map(|it| it.statement.last.date());
+        let handover = epochs.handovers_after(proof.epoch()).first();
+        // Until then, an honest prover may not have heard of the handover.
+        let end = handover.map(|it| it.statement.last.date() + MAX_HANDOVER_DELAY);
         // All known handovers must have their say, since only they show where its epoch ended.
         let mut verdict = proof.clone().verify(&epochs);
         let has_retired =
@@ -128,8 +131,11 @@ impl Verify {
             Ok(proven) => show(proven, self.csv, epochs.newest(), output),
             Err(ProofError::Receipt(ReceiptError::NeedsRenewal(epoch))) => bail!(
                 "cannot verify it: it is signed in epoch {epoch}, which has ended, and retired keys \
-                 can sign anything; if you had the file before that, give --received, or else ask for \
-                 a new proof of the same dates"
+                 can sign anything; {}ask for a new proof of the same dates",
+                match self.received.and(end) {
+                    Some(end) => format!("it counts only if it came by {}, so ", dates::exact(end)),
+                    None => "if you had the file by then, give --received, or else ".into(),
+                }
             ),
             Err(why) => forged(why.to_string()),
         }

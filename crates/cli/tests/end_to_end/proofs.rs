@@ -1,5 +1,8 @@
 //! Files for a regulator, who has only genesis.
 
+use std::time::{Duration, SystemTime};
+
+use humantime::format_rfc3339_micros as rfc3339;
 use serde_json::{Value, json};
 
 use crate::harness::{ALICE, BOB, Folder};
@@ -120,6 +123,7 @@ fn a_proof_outlasts_its_signers_only_if_it_was_received_before_they_retired() {
     let _network = folder.localnet(1);
     let run = |arguments: &str| folder.run(&format!("--json {arguments}")).json(0);
     let old = run(&format!("statement {BOB} --proof old"));
+    let began = SystemTime::now();
     for step in [
         "draft --set max_deadline_ahead_ms=50000 --out change",
         "sign change --key localnet/validator-0/governance.key --out approval",
@@ -131,9 +135,14 @@ fn a_proof_outlasts_its_signers_only_if_it_was_received_before_they_retired() {
     }
     folder.run("verify old").assert_fails_with("ask for a new proof");
     assert_eq!(run(&format!("verify old --received {}", old["until"].as_str().unwrap())), old);
-    // Unless the handover came after midnight, its signers may have forged it later on that day.
-    let (day, later) = (&old["until"].as_str().unwrap()[..10], run(&format!("statement {BOB}")));
-    if later["until"].as_str().unwrap().starts_with(day) {
+    // A prover that has yet to hear of the handover writes such a file just after it (K3).
+    let received = |time| folder.run(&format!("--json verify old --received {}", rfc3339(time)));
+    assert_eq!(received(began + Duration::from_secs(60)).json(0), old);
+    let late = SystemTime::now() + Duration::from_secs(61);
+    received(late).assert_fails_with("it counts only if it came by");
+    // Unless midnight is that near, its signers may have forged it later on that day.
+    let day = &old["until"].as_str().unwrap()[..10];
+    if rfc3339(late).to_string().starts_with(day) {
         folder
             .run(&format!("verify old --received {day}"))
             .assert_fails_with("ask for a new proof");
@@ -178,6 +187,18 @@ fn a_kept_proof_counts_only_if_the_log_still_has_each_of_its_blocks() {
     assert_eq!(verify("sound").json(0), sound);
     drop(network);
     verify("undone").assert_fails_with("only the validators");
+}
+
+/// An idle network's newest block is up to a second old.
+#[test]
+fn a_moment_that_has_only_just_passed_is_waited_for() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let balance = format!("balance {BOB}");
+    for command in [&balance, &format!("{balance} --holds"), "supply"] {
+        folder.run(&format!("--json {command} --at {}", rfc3339(SystemTime::now()))).json(0);
+        folder.run(&format!("{command} --at 2999-01-01")).assert_fails_with("in the future");
+    }
 }
 
 #[test]

@@ -120,6 +120,7 @@ impl Client {
         since: Option<Timestamp>,
         until: Option<Timestamp>,
     ) -> Result<StatementEvidence, ReadError> {
+        self.await_block_after(since).await;
         let latest = self.confirmed_balance(wallet, currency).await?.into_inner();
         let (since, until) = (since.unwrap_or(Timestamp(0)), until.unwrap_or(Timestamp::NEVER));
         let (proven, mut end) = (proven_until(&latest.statement), End::from(latest.statement));
