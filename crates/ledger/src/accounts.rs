@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use tidewater_protocol::{Currency, CurrencyRules, OpeningBalances};
+use tidewater_protocol::{BookEntry, Currency, CurrencyRules, OpeningBalances};
 
 use crate::controls::Control;
 use crate::rows::{AccountKey, Index, Rows};
@@ -169,6 +169,20 @@ impl Accounts {
     pub fn has_wallet(&self, wallet: WalletHash, count: AccountNumber) -> bool {
         let mut keys = (0..self.carried.len()).map(|it| AccountKey::new(wallet, it));
         keys.any(|key| self.find_key(&key).is_some_and(|account| account < count))
+    }
+
+    /// The entries that stand for the wallet's debits, if its accounts stand so (B6).
+    pub fn opening_entries(
+        &self,
+        wallet: WalletHash,
+        standing: impl Fn(AccountNumber) -> Standing,
+    ) -> Vec<BookEntry> {
+        let entry = |&Carried { currency, .. }: &Carried| {
+            let standing =
+                Some(standing(self.find(wallet, currency)?)).filter(|it| it.debits > 0)?;
+            Some(BookEntry::opening(currency, standing.debits, standing.debits_end() - 1))
+        };
+        self.carried.iter().filter_map(entry).collect()
     }
 
     #[inline]

@@ -4,9 +4,11 @@ use std::borrow::Cow;
 
 use smallvec::SmallVec;
 use tidewater_protocol::{
-    Action, Batch, Digest, Leg, Reference, Signatory, Timestamp, Transfer, TransferId,
+    Action, Batch, BookClaim, Digest, Head, Leg, Reference, Signatory, Timestamp, Transfer,
+    TransferId,
 };
 
+use crate::rules::Claim;
 use crate::wallet_hash::WalletHash;
 
 /// A transfer without its memo and signatures, and with its id worked out.
@@ -22,13 +24,15 @@ pub struct Instruction {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Body {
-    /// Nearly all are of this kind, so it needs no allocation.
-    Plain(Leg),
+    /// Nearly all are of this kind, so it needs no allocation. With a head, it claims its reference.
+    Plain(Leg, Option<Head>),
     Order {
         signers: Box<[Signatory]>,
         action: Box<Action>,
         /// Whether it claims its reference (E22).
         claims: bool,
+        /// Its claims in books, if it has the tag for those (B2).
+        in_books: Option<Box<[Claim]>>,
         /// The hash of its memo, if it is a step of a hold (E26).
         memo: Digest,
     },
@@ -67,7 +71,12 @@ impl Instruction {
             let reference = transfer.reference();
             if let Some(leg) = transfer.plain_leg() {
                 let parties = SmallVec::from_buf(take(1)[0]);
-                return Self { id, reference, body: Body::Plain(leg), parties };
+                return Self {
+                    id,
+                    reference,
+                    body: Body::Plain(leg, transfer.plain_head()),
+                    parties,
+                };
             }
             let body = orders.next().expect("each order has a body");
             Self { id, reference, parties: take(body.legs().len()).as_flattened().into(), body }
@@ -78,9 +87,9 @@ impl Instruction {
     /// The memory that it takes.
     pub fn size_bytes(&self) -> usize {
         let parts = match &self.body {
-            Body::Plain(_) | Body::Unreadable => return size_of::<Self>(),
-            Body::Order { signers, action, .. } => [
-                size_of_val(&**signers),
+            Body::Plain(..) | Body::Unreadable => return size_of::<Self>(),
+            Body::Order { signers, action, in_books, .. } => [
+                size_of_val(&**signers) + in_books.as_deref().map_or(0, size_of_val),
                 size_of::<Action>()
                     + action.terms().map_or(0, |it| size_of_val(it) + 8 * it.legs.len()),
                 size_of_val(self.legs()) + size_of_val(&*self.parties),
@@ -94,13 +103,28 @@ impl Instruction {
     /// Whether it takes a position in a block of this time, unless it is a repeat (E2).
     #[inline]
     pub(crate) fn is_live_at(&self, now: Timestamp) -> bool {
-        let is_plain = matches!(self.body, Body::Plain(_));
+        let is_plain = matches!(self.body, Body::Plain(..));
         now <= self.id.deadline() && (is_plain || !matches!(*self.body.decoded(), Body::Unreadable))
     }
 
     #[inline]
     pub(crate) fn legs(&self) -> &[Leg] {
         self.body.legs()
+    }
+
+    /// The keys that it may add to books, each with its wallet, and with the head if it is claimed.
+    #[inline]
+    pub(crate) fn book_keys(
+        &self,
+    ) -> impl Iterator<Item = (WalletHash, Reference, Option<&Head>)> + Clone {
+        let (claims, head) = match &self.body {
+            Body::Order { in_books: Some(claims), .. } => (&claims[..], None),
+            Body::Plain(_, head) => (&[][..], head.as_ref()),
+            _ => (&[][..], None),
+        };
+        let debits = if claims.is_empty() { self.parties.as_chunks().0 } else { &[] };
+        let debits = debits.iter().map(move |&[from, _]| (from, self.reference, head));
+        debits.chain(claims.iter().map(|it| (it.hash, it.key, Some(&it.head))))
     }
 }
 
@@ -110,18 +134,25 @@ impl Body {
         if transfer.governs() {
             return Self::Govern { signers, action: transfer.action_bytes().into() };
         }
+        let claim = |(wallet, BookClaim { head, key, .. })| Claim {
+            wallet,
+            hash: WalletHash::of(&wallet),
+            head,
+            key,
+        };
         transfer.action().map_or(Self::Unreadable, |action| Self::Order {
             signers,
             memo: action.terms().map(|_| Digest::sha256(transfer.memo())).unwrap_or_default(),
             action: action.into(),
             claims: transfer.claims_reference(),
+            in_books: transfer.needs_books().then(|| transfer.claims().map(claim).collect()),
         })
     }
 
     #[inline]
     fn legs(&self) -> &[Leg] {
         match self {
-            Self::Plain(leg) => std::slice::from_ref(leg),
+            Self::Plain(leg, _) => std::slice::from_ref(leg),
             Self::Order { action, .. } if let Action::Pay { legs } = &**action => legs,
             Self::Order { action, .. } if let Some(terms) = action.terms() => &terms.legs,
             _ => &[],
@@ -136,6 +167,7 @@ impl Body {
             signers: signers.clone(),
             action,
             claims: false,
+            in_books: None,
             memo: Digest::default(),
         };
         Cow::Owned(Action::decode(action).map(Box::new).map_or(Self::Unreadable, order))

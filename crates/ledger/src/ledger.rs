@@ -10,6 +10,7 @@ use tidewater_protocol::{
 };
 
 use crate::accounts::{Accounts, Guess};
+use crate::books::Books;
 use crate::checkpoint::Changed;
 use crate::controls::Controls;
 use crate::cuts::Cuts;
@@ -17,7 +18,7 @@ use crate::holds::Holds;
 use crate::instruction::Body;
 use crate::look_ahead::LookAhead;
 use crate::recent::{RecentBlock, RecentBlocks};
-use crate::references::References;
+use crate::references::{References, Term};
 use crate::rules::{Entry, Request};
 use crate::seen::SeenIds;
 use crate::undo_log::{Lengths, UndoLog};
@@ -33,6 +34,7 @@ pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) controls: Controls,
     pub(crate) holds: Holds,
+    pub(crate) books: Books,
     /// As the tip, or the block that is being executed, leaves it.
     pub(crate) governance: Arc<Governance>,
     /// Likewise.
@@ -67,6 +69,7 @@ impl Ledger {
             accounts: Accounts::new(committee.currencies(), opening),
             controls: Controls::new(committee.currencies()),
             holds: Holds::default(),
+            books: Books::default(),
             governance: Arc::new(Governance::new(committee)),
             cuts: Cuts::default(),
             seen: SeenIds::default(),
@@ -94,6 +97,8 @@ impl Ledger {
         let (parent, governance_before) = (self.tip, self.governance.clone());
         let cuts_before = self.cuts.clone();
         self.cuts.begin_block(block, self.governance.configuration());
+        let end = timestamp + self.governance.configuration().parameters.claim_lifetime();
+        self.books.window.begin_block(Term { start: timestamp, end });
         self.recent.push(RecentBlock {
             height,
             timestamp,
@@ -117,6 +122,7 @@ impl Ledger {
         }
         self.seen.drop_before(Bucket::at(self.horizon.1));
         self.references.drop_before(self.horizon.1);
+        self.books.window.forget_before(self.horizon.1);
     }
 
     /// Executes the begun block's next batch, and says what became of each instruction.
@@ -130,7 +136,7 @@ impl Ledger {
         let (mut claims, mut ahead) =
             (ids.into_iter().zip(are_new).peekable(), LookAhead::new(instructions));
         let apply = |(index, instruction): (usize, &Instruction)| {
-            let guesses = ahead.guesses(index, &self.accounts, &self.controls);
+            let guesses = ahead.guesses(index, &self.accounts, &self.controls, &self.books);
             match claims.next_if(|&(id, _)| std::ptr::eq(id, &instruction.id)) {
                 Some((_, true)) => self.apply_one(instruction, guesses),
                 _ => Line::Skipped,
@@ -150,6 +156,7 @@ impl Ledger {
             accounts: &mut self.accounts,
             controls: &mut self.controls,
             holds: &mut self.holds,
+            books: &mut self.books,
             references: &mut self.references,
             governance: &mut self.governance,
             undo_log,
@@ -159,9 +166,12 @@ impl Ledger {
         };
         let &Instruction { id, reference, .. } = instruction;
         let outcome = match &*body {
-            Body::Plain(leg) => entry.pay_plainly(&instruction.id, leg, &instruction.reference),
-            &Body::Order { ref signers, ref action, claims, memo } => {
-                entry.perform(&Request { id, signers, reference, claims, memo }, action)
+            Body::Plain(leg, head) => {
+                entry.pay_plainly(&instruction.id, leg, &instruction.reference, head)
+            }
+            &Body::Order { ref signers, ref action, claims, ref in_books, memo } => {
+                let in_books = in_books.as_deref();
+                entry.perform(&Request { id, signers, reference, claims, in_books, memo }, action)
             }
             Body::Govern { .. } | Body::Unreadable => unreachable!("it was decoded, or skipped"),
         };
@@ -209,12 +219,18 @@ impl Ledger {
     /// Undoes every tentative block, and one that is half done (E15).
     pub fn roll_back(&mut self) {
         while let Some(block) = self.recent.pop_above(self.head.height) {
-            block.undo_log.undo(&mut self.accounts, &mut self.controls, &mut self.holds);
+            block.undo_log.undo(
+                &mut self.accounts,
+                &mut self.controls,
+                &mut self.holds,
+                &mut self.books,
+            );
             self.set_governance(block.governance_before);
             self.cuts = block.cuts_before;
         }
         self.seen.truncate(self.head.next_position());
         self.references.undo_after(self.head.timestamp);
+        self.books.window.undo_after(self.head.timestamp);
         self.tip = self.head;
     }
 
@@ -243,6 +259,7 @@ impl Ledger {
             accounts: self.accounts.len(),
             controls: self.controls.table.len(),
             holds: self.holds.table.len(),
+            books: self.books.table.len(),
         }
     }
 

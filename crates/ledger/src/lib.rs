@@ -1,7 +1,7 @@
 //! Executes committed transfers: balances, seen ids and results.
 //!
 //! The [`Ledger`] is a function of the committed log and of nothing else: it has no clock and no
-//! disk. The rules that it keeps are numbered E1 and up in `docs/ledger.md`.
+//! disk. The rules that it keeps are numbered E1 and B1 and up in `docs/ledger.md`.
 //!
 //! A block is executed in steps, so that whoever shares the ledger with readers can let them in
 //! between two batches, and can hash outside the lock:
@@ -16,6 +16,8 @@
 
 mod accounts;
 mod ageing;
+mod book_reads;
+mod books;
 mod checkpoint;
 mod controls;
 mod cuts;
@@ -41,7 +43,10 @@ mod table;
 mod undo_log;
 mod varint;
 mod wallet_hash;
+mod window;
 
+pub use book_reads::{BookEntries, BookPage, BookView};
+pub use books::BookNumber;
 pub use checkpoint::{Capture, Layout, Malformed, Progress, Writing};
 pub use instruction::Instruction;
 pub use ledger::Ledger;

@@ -7,6 +7,7 @@
 use tidewater_protocol::{Transfer, TransferId};
 
 use crate::accounts::{Accounts, Guess};
+use crate::books::Books;
 use crate::controls::Controls;
 use crate::prefetch::prefetch;
 use crate::rows::AccountKey;
@@ -28,11 +29,18 @@ impl<'a> LookAhead<'a> {
 
     /// A guess for each party of the instruction with this `index`. Ask for each in turn.
     #[inline]
-    pub fn guesses(&mut self, index: usize, accounts: &Accounts, controls: &Controls) -> &[Guess] {
+    pub fn guesses(
+        &mut self,
+        index: usize,
+        accounts: &Accounts,
+        controls: &Controls,
+        books: &Books,
+    ) -> &[Guess] {
         if index.is_multiple_of(Ledger::WARMED_AT_ONCE) {
             let end = self.instructions.len().min(index + Ledger::WARMED_AT_ONCE);
-            (self.guesses, self.taken) =
-                (guess(&self.instructions[index..end], accounts, controls), 0);
+            let group = &self.instructions[index..end];
+            books.warm(group.iter().flat_map(Instruction::book_keys));
+            (self.guesses, self.taken) = (guess(group, accounts, controls), 0);
         }
         let start = self.taken;
         self.taken += self.instructions[index].parties.len();

@@ -233,7 +233,7 @@ impl Ledger {
         blocks.map(|block| &block.undo_log.holds)
     }
 
-    fn results_at(&self, height: Height) -> Option<&BlockResults> {
+    pub(crate) fn results_at(&self, height: Height) -> Option<&BlockResults> {
         let is_readable = (self.horizon.0..=self.head.height).contains(&height);
         is_readable.then(|| self.recent.at(height.next()).map_or(&self.head, |child| &child.parent))
     }

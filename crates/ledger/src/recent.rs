@@ -51,16 +51,17 @@ impl RecentBlocks {
         self.0.pop_front_if(|block| is_stale(block))
     }
 
+    /// That of the block with this position, which must still be here.
+    pub fn undo_log_with(&self, position: Position) -> &UndoLog {
+        &self.0[self.0.partition_point(|it| it.undo_log.first_position <= position) - 1].undo_log
+    }
+
     /// Winds accounts back to how they stood when the log had the length `end`, which was after a
     /// block that is still here. Each step is two misses in the cache, so all take it side by side.
     pub fn wind_back(&self, accounts: &mut [(AccountNumber, Standing)], end: Position) {
-        let log_with = |position| {
-            &self.0[self.0.partition_point(|it| it.undo_log.first_position <= position) - 1]
-                .undo_log
-        };
         let step = |(index, standing): (usize, &Standing)| {
             let latest = Some(standing.changes_end()).filter(|&it| it > end)? - 1;
-            Some((index, latest, log_with(latest)))
+            Some((index, latest, self.undo_log_with(latest)))
         };
         let standings = accounts.iter().map(|(_, standing)| standing);
         let mut steps = Vec::from_iter(standings.enumerate().filter_map(step));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use tidewater_protocol::{Digest, Timestamp};
+use tidewater_protocol::{Digest, Reference, Timestamp, WalletId};
 
 use crate::Fingerprint;
 use crate::table::{Row, RowNumber, Table};
@@ -59,11 +59,14 @@ impl Generation {
 #[derive(Clone, Default)]
 pub(crate) struct References {
     generations: BTreeMap<u64, Generation>,
+    /// No group key's claim holds after this. It may be too late, since it only spares searches.
+    groups_end: Option<Timestamp>,
 }
 
 impl References {
     /// From claims in the order of the log.
     pub fn of(claims: Vec<Claims>) -> Self {
+        let groups_end = claims.iter().map(|(term, _)| term.end).max();
         let mut sorted = BTreeMap::<u64, Vec<Claims>>::new();
         claims
             .into_iter()
@@ -73,7 +76,7 @@ impl References {
             claims.iter().for_each(|(term, fingerprints)| one.add(*term, fingerprints));
             one.generations
         };
-        Self { generations: sorted.into_par_iter().flat_map_iter(index).collect() }
+        Self { generations: sorted.into_par_iter().flat_map_iter(index).collect(), groups_end }
     }
 
     pub fn is_claimed(&self, fingerprint: &Fingerprint, now: Timestamp) -> bool {
@@ -82,6 +85,17 @@ impl References {
             let row = generation.claims.find(fingerprint, |_| true);
             row.is_some_and(|row| now <= generation.terms_from(row)[0].0.end)
         })
+    }
+
+    /// Whether a group key holds a claim on this reference (E32).
+    #[inline]
+    pub fn has_group_claim(&self, key: WalletId, reference: Reference, now: Timestamp) -> bool {
+        Some(now) <= self.groups_end && self.is_claimed(&group_claim(key, reference), now)
+    }
+
+    /// Must come with each group key's claim that ends then.
+    pub fn note_group_claim(&mut self, end: Timestamp) {
+        self.groups_end = self.groups_end.max(Some(end));
     }
 
     pub fn add(&mut self, term: Term, fingerprints: &[Fingerprint]) {
@@ -142,6 +156,10 @@ impl References {
 
 fn generation_of(end: Timestamp) -> u64 {
     end.0 / GENERATION_MICROSECONDS
+}
+
+pub(crate) fn group_claim(key: WalletId, reference: Reference) -> Fingerprint {
+    fingerprint("group", &(key, reference))
 }
 
 pub(crate) fn fingerprint(kind: &'static str, claimed: &impl BorshSerialize) -> Fingerprint {

@@ -99,6 +99,17 @@ impl Shard {
 
     pub fn remove(&mut self, hash: u32, row: RowNumber) {
         let len = self.len;
+        // Most lie in their first line, and no search goes on from that.
+        if let Some(place) = self.places(hash).next()
+            && let line = &mut self.lines[place]
+            && !line.is_full()
+            && let Some(slot) = line.rows.iter().position(|&it| it == row)
+        {
+            line.hashes.copy_within(slot + 1.., slot);
+            line.rows.copy_within(slot + 1.., slot);
+            self.len -= 1;
+            return;
+        }
         // A search stops at a line with room, so all rows up to there are placed again.
         for place in self.places(hash) {
             let line = std::mem::replace(&mut self.lines[place], Line::EMPTY);

@@ -107,9 +107,15 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
     #[inline]
     pub fn warm_rows(&self, keys: impl Iterator<Item = R::Key>, ask_for: impl Fn(&R)) {
         if self.len >= CACHED_ROWS {
-            let first = |(shard, hash): (usize, u32)| self.shards[shard].find(hash, |_| true);
-            keys.filter_map(|key| first(self.hash(&key))).for_each(|row| ask_for(&self[row]));
+            keys.filter_map(|key| self.guess(&key)).for_each(|row| ask_for(&self[row]));
         }
+    }
+
+    /// The row that probably has this key, found without reading any.
+    #[inline]
+    pub fn guess(&self, key: &R::Key) -> Option<RowNumber> {
+        let (shard, hash) = self.hash(key);
+        self.shards[shard].find(hash, |_| true)
     }
 
     pub fn push(&mut self, row: R) -> RowNumber {

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use tidewater_protocol::{Position, Rejection, WalletId};
 
 use crate::accounts::{AccountNumber, Accounts, Standing};
+use crate::books::{Addition, Books};
 use crate::controls::{Control, Controls};
 use crate::holds::{Holds, HoldsBefore};
 use crate::prefetch::prefetch;
@@ -36,6 +37,7 @@ pub(crate) struct Lengths {
     pub accounts: AccountNumber,
     pub controls: RowNumber,
     pub holds: RowNumber,
+    pub books: RowNumber,
 }
 
 #[derive(Clone)]
@@ -50,6 +52,8 @@ pub(crate) struct UndoLog {
     /// Each that the block has changed, as it was before the block.
     controls: BTreeMap<RowNumber, Box<Control>>,
     pub holds: HoldsBefore,
+    /// One for each book that the block has opened or added to.
+    pub books: Vec<Addition>,
 }
 
 impl UndoLog {
@@ -65,6 +69,7 @@ impl UndoLog {
             busy: Vec::new(),
             controls: BTreeMap::new(),
             holds: HoldsBefore::default(),
+            books: Vec::new(),
         }
     }
 
@@ -186,7 +191,13 @@ impl UndoLog {
     }
 
     /// Takes back the whole block.
-    pub fn undo(self, accounts: &mut Accounts, controls: &mut Controls, holds: &mut Holds) {
+    pub fn undo(
+        self,
+        accounts: &mut Accounts,
+        controls: &mut Controls,
+        holds: &mut Holds,
+        books: &mut Books,
+    ) {
         for (index, movement) in (0..).zip(&self.movements).filter(|(index, it)| it.first == *index)
         {
             accounts.rows.set_standing(movement.account, self.before(index));
@@ -195,6 +206,7 @@ impl UndoLog {
         self.controls.into_iter().for_each(|(row, before)| _ = controls.replace(row, *before));
         controls.table.pop_while(|row, _| row >= self.lengths_before.controls);
         holds.undo(self.holds, self.lengths_before.holds);
+        books.undo(self.books, self.lengths_before.books);
     }
 
     /// How its account stood before the movement with this index.
@@ -255,7 +267,8 @@ mod tests {
     fn e11_an_account_is_wound_back_through_a_block_in_one_step() {
         let network = TestNetwork::new(1);
         let mut accounts = Accounts::new(network.committee.currencies(), &network.opening_balances);
-        let (busy, lengths) = (3, Lengths { accounts: accounts.len(), controls: 0, holds: 0 });
+        let (busy, lengths) =
+            (3, Lengths { accounts: accounts.len(), controls: 0, holds: 0, books: 0 });
         let credit = |standing: Standing, end| standing.moved(Position(end), 7, false);
         let before = (1..=100).fold(Standing::default(), credit);
         let before = Standing { count: u64::from(u32::MAX) - 5, ..before };

@@ -156,7 +156,7 @@ impl Action {
     ///
     /// A rejection for authority or for a claim uses up nothing, or a stranger could. Nor does one of an
     /// action that the ledger takes only once anyway: its signer must be free to try again.
-    fn pays_keys(&self, outcome: Outcome) -> Option<bool> {
+    pub fn pays_keys(&self, outcome: Outcome) -> Option<bool> {
         match (self, outcome) {
             (_, Outcome::Applied) => Some(*self != Self::Note),
             (

@@ -17,6 +17,7 @@ pub(crate) struct Changed {
     pub(super) accounts: Vec<RowNumber>,
     pub(super) controls: BTreeSet<RowNumber>,
     pub(super) holds: BTreeSet<RowNumber>,
+    pub(super) books: Vec<RowNumber>,
 }
 
 impl Changed {
@@ -28,6 +29,8 @@ impl Changed {
         self.accounts.extend(block.first_changed_since(self.since));
         self.controls.extend(block.changed_controls());
         self.holds.extend(block.holds.rows.keys());
+        let firsts = block.books.iter().filter(|it| it.before.changes_end <= self.since);
+        self.books.extend(firsts.map(|it| it.number));
     }
 }
 

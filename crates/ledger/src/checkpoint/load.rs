@@ -14,13 +14,15 @@ use tidewater_protocol::{Position, Timestamp};
 
 use super::{Changed, Content, IdRun, Layout, PackedId, Summary, TableName};
 use crate::accounts::{Accounts, List};
+use crate::books::{Book, Books};
 use crate::controls::{Control, Controls};
 use crate::holds::{Hold, Holds};
 use crate::recent::RecentBlocks;
-use crate::references::{Claims, References};
+use crate::references::{Claims, References, Term};
 use crate::rows::{AccountKey, Rows, SLICE_ROWS, SliceMut, Standing};
 use crate::seen::{SeenId, SeenIds};
-use crate::table::RowNumber;
+use crate::table::{RowNumber, Table};
+use crate::window::{self, Window};
 use crate::{Bucket, Ledger};
 
 /// A file does not hold what the layout says.
@@ -34,6 +36,7 @@ struct Tables<'a> {
     list: List<'a>,
     controls: Vec<Mutex<&'a mut [Option<Control>]>>,
     holds: Vec<Mutex<&'a mut [Option<Hold>]>>,
+    books: Vec<Mutex<&'a mut [Option<Book>]>>,
     now: Timestamp,
     next_position: Position,
 }
@@ -43,6 +46,7 @@ struct Tables<'a> {
 struct Ordered {
     ids: Vec<(Bucket, Vec<SeenId>)>,
     claims: Vec<Claims>,
+    window: Vec<window::Rows>,
 }
 
 impl Ledger {
@@ -56,6 +60,7 @@ impl Ledger {
         let rows = Rows::zeroed(layout.rolls.accounts.len);
         let mut controls = vec![None; layout.rolls.controls.len as usize];
         let mut holds = vec![None; layout.rolls.holds.len as usize];
+        let mut books = vec![None; layout.rolls.books.len as usize];
         let currencies = &governance.configuration().currencies;
         let (accounts, ordered) = Accounts::build(rows, opening_count, currencies, |rows, list| {
             let tables = Tables {
@@ -63,6 +68,7 @@ impl Ledger {
                 list,
                 controls: controls.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
                 holds: holds.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
+                books: books.chunks_mut(SLICE_ROWS).map(Mutex::new).collect(),
                 now: head.timestamp,
                 next_position: head.next_position(),
             };
@@ -72,21 +78,35 @@ impl Ledger {
             files.collect::<Result<Vec<Ordered>, E>>()
         });
 
-        let (mut buckets, mut claims) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let (mut buckets, mut claims, mut window) =
+            (BTreeMap::<_, Vec<_>>::new(), Vec::new(), Vec::new());
         for file in ordered? {
             file.ids.into_iter().for_each(|(it, run)| buckets.entry(it).or_default().push(run));
             claims.extend(file.claims);
+            window.extend(file.window);
         }
         let controls = controls.into_iter().collect::<Option<_>>().ok_or(Malformed)?;
         let holds = holds.into_iter().collect::<Option<_>>().ok_or(Malformed)?;
-        let (controls, (seen, references)) = rayon::join(
-            || Controls::from_rows(controls),
-            || (SeenIds::of(buckets), References::of(claims)),
+        let books = books.into_iter().collect::<Option<Vec<_>>>().ok_or(Malformed)?;
+        books
+            .iter()
+            .all(|it| it.changes_end <= head.next_position())
+            .then_some(())
+            .ok_or(Malformed)?;
+        let ((controls, table), (window, (seen, references))) = rayon::join(
+            || (Controls::from_rows(controls), Table::of(books)),
+            || {
+                rayon::join(
+                    || Window::of(window),
+                    || (SeenIds::of(buckets), References::of(claims)),
+                )
+            },
         );
         Ok(Self {
             accounts,
             controls,
             holds: Holds::from_rows(holds),
+            books: Books { table, window: window.ok_or(Malformed)? },
             governance,
             cuts,
             seen,
@@ -149,17 +169,21 @@ impl Tables<'_> {
                     }
                 }
             }
-            Content::Claims { .. } => {
-                while let Some(page) = Option::<Vec<Claims>>::deserialize(bytes).ok()? {
-                    let past = Timestamp(1)..=self.now;
-                    page.iter().all(|(term, _)| past.contains(&term.start)).then_some(())?;
-                    ordered
-                        .claims
-                        .extend(page.into_iter().filter(|(term, _)| term.end >= self.now));
-                }
-            }
+            Content::Claims { .. } => ordered.claims = self.read_terms(bytes)?,
+            Content::Window { .. } => ordered.window = self.read_terms(bytes)?,
         }
         Some(ordered)
+    }
+
+    /// What each block has added for a term, unless that has ended.
+    fn read_terms<T: BorshDeserialize>(&self, bytes: &mut &[u8]) -> Option<Vec<(Term, Vec<T>)>> {
+        let mut terms = Vec::new();
+        while let Some(page) = Option::<Vec<(Term, Vec<T>)>>::deserialize(bytes).ok()? {
+            let past = Timestamp(1)..=self.now;
+            page.iter().all(|(term, _)| past.contains(&term.start)).then_some(())?;
+            terms.extend(page.into_iter().filter(|(term, _)| term.end >= self.now));
+        }
+        Some(terms)
     }
 
     fn absorb_rows(
@@ -187,6 +211,10 @@ impl Tables<'_> {
             TableName::Holds => {
                 let next = || Some((number(bytes)?, Hold::deserialize(bytes).ok()?));
                 fill(&self.holds, count, next, keep_later(|it: &Hold| it.changes_end))
+            }
+            TableName::Books => {
+                let next = || Some((number(bytes)?, Book::deserialize(bytes).ok()?));
+                fill(&self.books, count, next, keep_later(|it: &Book| it.changes_end))
             }
         }
     }

@@ -60,6 +60,8 @@ enum Content {
     Ids { until: Timestamp },
     /// Each `Some` list of claims, and then `None`.
     Claims { until: Timestamp },
+    /// Each `Some` list of the window's rows, and then `None`.
+    Window { until: Timestamp },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +69,7 @@ enum TableName {
     Accounts,
     Controls,
     Holds,
+    Books,
 }
 
 /// Ids of one bucket, ascending by position.
@@ -94,9 +97,10 @@ impl<F> Layout<F> {
     /// The least that its different files must hold. A load takes the memory for all rows before it
     /// reads any, so whoever doubts a layout must first see that so much exists.
     pub fn least_bytes(&self) -> u64 {
-        let Rolls { accounts, controls, holds } = self.rolls;
+        let Rolls { accounts, controls, holds, books } = self.rolls;
         u64::from(accounts.len) * size_of::<AccountKey>() as u64
-            + (u64::from(controls.len) + u64::from(holds.len)) * size_of::<Position>() as u64
+            + [controls, holds, books].iter().map(|it| u64::from(it.len)).sum::<u64>()
+                * size_of::<Position>() as u64
     }
 
     fn roll(&self, table: TableName) -> Roll {
@@ -104,6 +108,7 @@ impl<F> Layout<F> {
             TableName::Accounts => self.rolls.accounts,
             TableName::Controls => self.rolls.controls,
             TableName::Holds => self.rolls.holds,
+            TableName::Books => self.rolls.books,
         }
     }
 }
@@ -113,6 +118,7 @@ impl TableName {
     fn file_rows(self) -> RowNumber {
         match self {
             Self::Accounts => 1 << 19,
+            Self::Books => 1 << 17,
             Self::Controls | Self::Holds => 1 << 16,
         }
     }

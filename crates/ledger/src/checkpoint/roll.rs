@@ -58,19 +58,25 @@ impl Roll {
     }
 }
 
-/// One for each table. Until a hold has been placed, their bytes are those of version 3.
+/// One for each table. Until a hold has been placed or a book opened, their bytes are those of version 3.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Rolls {
     pub accounts: Roll,
     pub controls: Roll,
     pub holds: Roll,
+    pub books: Roll,
 }
 
 /// Announces the roll of the holds. No table has it, since a mark lies within its table.
 const HOLDS_FOLLOW: Roll = Roll { len: 0, mark: Mark { turn: 0, row: 1 } };
+/// The same for that of the books, which comes first.
+const BOOKS_FOLLOW: Roll = Roll { len: 0, mark: Mark { turn: 0, row: 2 } };
 
 impl BorshSerialize for Rolls {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.books.len > 0 {
+            (BOOKS_FOLLOW, self.books).serialize(writer)?;
+        }
         if self.holds.len > 0 {
             (HOLDS_FOLLOW, self.holds).serialize(writer)?;
         }
@@ -81,10 +87,14 @@ impl BorshSerialize for Rolls {
 impl BorshDeserialize for Rolls {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut next = || Roll::deserialize_reader(reader);
-        let (holds, accounts) = match next()? {
+        let (books, first) = match next()? {
+            BOOKS_FOLLOW => (next()?, next()?),
+            first => (Roll::default(), first),
+        };
+        let (holds, accounts) = match first {
             HOLDS_FOLLOW => (next()?, next()?),
             accounts => (Roll::default(), accounts),
         };
-        Ok(Self { accounts, controls: next()?, holds })
+        Ok(Self { accounts, controls: next()?, holds, books })
     }
 }

@@ -30,6 +30,7 @@ enum Unread {
     Rows(std::vec::IntoIter<RowNumber>),
     Ids(Bucket, RowNumber),
     Claims(ClaimCursor),
+    Window(u64),
 }
 
 /// What came of a step.
@@ -48,7 +49,7 @@ impl<F: Clone> Writing<F> {
         let Capture { summary, lengths, changed } = capture;
         let (rolls, files) = previous.map(|it| (it.rolls, it.files.clone())).unwrap_or_default();
         let mut layout = Layout { summary: summary.clone(), rolls, files };
-        let Rolls { accounts, controls, holds } = &mut layout.rolls;
+        let Rolls { accounts, controls, holds, books } = &mut layout.rolls;
 
         let slice_rows = SLICE_ROWS as RowNumber;
         let has_grown = lengths.accounts > accounts.len;
@@ -63,16 +64,20 @@ impl<F: Clone> Writing<F> {
         files.extend(plan(TableName::Accounts, accounts, lengths.accounts, moved));
         files.extend(plan(TableName::Controls, controls, lengths.controls, set));
         files.extend(plan(TableName::Holds, holds, lengths.holds, changed.holds.iter().copied()));
+        files.extend(plan(TableName::Books, books, lengths.books, changed.books.iter().copied()));
         let now = summary.head.timestamp;
         files.push_back((Content::Ids { until: now }, Unread::Ids(Bucket::at(now), 0)));
         files.push_back((Content::Claims { until: now }, Unread::Claims(ClaimCursor::default())));
+        files.push_back((Content::Window { until: now }, Unread::Window(0)));
 
         let is_needed = |(content, _): &(Content, F)| match *content {
             Content::Keys(ref rows) => rows.start < first_key,
             Content::Slice { table, until, .. } | Content::Changes { table, until, .. } => {
                 layout.roll(table).mark < until
             }
-            Content::Ids { until } | Content::Claims { until } => now <= until,
+            Content::Ids { until } | Content::Claims { until } | Content::Window { until } => {
+                now <= until
+            }
         };
         layout.files = layout.files.iter().filter(|it| is_needed(it)).cloned().collect();
         let since = previous.map(|it| (it.head().next_position(), it.head().timestamp));
@@ -112,13 +117,24 @@ impl<F: Clone> Writing<F> {
                 codec::encode_into(&Some(&page).filter(|it| !it.is_empty()), bytes);
                 page.is_empty()
             }
+            (Content::Window { until }, Unread::Window(cursor)) => {
+                let page = ledger.books.window.page(
+                    cursor,
+                    self.since.1,
+                    head.timestamp,
+                    PIECE_ITEMS.into(),
+                );
+                *until = page.last().map_or(*until, |(term, _)| term.end);
+                codec::encode_into(&Some(&page).filter(|it| !it.is_empty()), bytes);
+                page.is_empty()
+            }
             _ => unreachable!("they were made together"),
         };
         if !is_complete {
             return Progress::Advanced;
         }
         match std::mem::take(bytes) {
-            // No ids, or no claims.
+            // No ids, no claims, or no rows of the window.
             none if none == [0] => {
                 self.files.pop_front().map_or(Progress::Done, |_| Progress::Advanced)
             }
@@ -190,6 +206,12 @@ fn write_rows(
             for row in rows {
                 number(row, bytes);
                 codec::encode_into(ledger.hold(row, height), bytes);
+            }
+        }
+        TableName::Books => {
+            for row in rows {
+                number(row, bytes);
+                codec::encode_into(ledger.book_at(row, height), bytes);
             }
         }
     }

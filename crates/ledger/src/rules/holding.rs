@@ -70,8 +70,10 @@ impl Entry<'_> {
         terms: &HoldTerms,
         amounts: Option<&[u64]>,
     ) -> Result<(), Failure> {
+        self.check_keys(request, &[])?;
         let charges = self.check_resolver(request, id, terms, amounts)?;
         let claims = self.check_settlement_claims(request, terms, amounts)?;
+        self.check_books(request.book_claims()).map_err(|reason| (0, reason))?;
         let Makers { unsigned_legs, .. } = self.holds.get(&id).expect("it is open").makers;
         for (index, leg) in terms.legs.iter().enumerate() {
             let account = self.debited(leg, index).expect("the hold has debited it");
@@ -88,7 +90,7 @@ impl Entry<'_> {
             entry.move_money(&Leg { amount, ..leg }, index, entry.controls.find(from))
         })?;
         self.put(Hold::vacant(id));
-        self.keep(claims, charges);
+        self.keep(request, claims, charges);
         Ok(())
     }
 

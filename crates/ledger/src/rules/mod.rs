@@ -3,17 +3,20 @@
 //! A transfer takes effect whole or not at all. Its signatures and fields were checked before it
 //! was ordered. Only what depends on state is judged here.
 
+mod claiming;
 mod holding;
 mod spending;
 
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Action, Currency, Digest, Governance, GovernanceEntry, GovernanceError, Leg, Outcome,
+    Action, Currency, Digest, Governance, GovernanceEntry, GovernanceError, Head, Leg, Outcome,
     PublicKey, Reference, Rejection, Setting, Signatory, Timestamp, TransferId, WalletId,
 };
 
+pub(crate) use self::claiming::Claim;
 use crate::accounts::{AccountNumber, Accounts, Guess};
+use crate::books::Books;
 use crate::controls::{Control, Controls, Freeze};
 use crate::epochs::{check_new_issuers, withdraw_consent_to_issue};
 use crate::guards::term_of_guard;
@@ -29,6 +32,7 @@ pub(crate) struct Entry<'a> {
     pub accounts: &'a mut Accounts,
     pub controls: &'a mut Controls,
     pub holds: &'a mut Holds,
+    pub books: &'a mut Books,
     pub references: &'a mut References,
     pub governance: &'a mut Arc<Governance>,
     pub undo_log: &'a mut UndoLog,
@@ -47,8 +51,16 @@ pub(crate) struct Request<'a> {
     pub reference: Reference,
     /// Whether it claims that (E22).
     pub claims: bool,
+    /// Its claims in books, if it has the tag for those. Its deadline then claims nothing.
+    pub in_books: Option<&'a [Claim]>,
     /// The hash of its memo, if it is a step of a hold.
     pub memo: Digest,
+}
+
+impl<'a> Request<'a> {
+    fn book_claims(&self) -> &'a [Claim] {
+        self.in_books.unwrap_or_default()
+    }
 }
 
 /// The first leg that failed, and why.
@@ -82,7 +94,15 @@ fn has_signed(
 
 impl Entry<'_> {
     pub fn perform(&mut self, request: &Request, action: &Action) -> Outcome {
-        let signers = request.signers;
+        let outcome = self.act(request, action);
+        if let Some(is_paid) = action.pays_keys(outcome) {
+            self.enter_claims(request.book_claims(), is_paid);
+        }
+        outcome
+    }
+
+    /// Each action judges the order's claims in books once it has judged its authority (B3).
+    fn act(&mut self, request: &Request, action: &Action) -> Outcome {
         let result = match *action {
             Action::Pay { ref legs } => return outcome(self.spend(request, legs, None)),
             Action::Hold { ref terms } => {
@@ -95,28 +115,54 @@ impl Entry<'_> {
                 return outcome(self.resolve(request, hold, terms, None));
             }
             Action::Change { wallet, currency, sequence, ref setting } => {
-                self.change(signers, wallet, currency, sequence, setting)
+                self.change(request, wallet, currency, sequence, setting)
             }
             Action::Freeze { wallet, currency, sequence, frozen } => {
-                self.freeze(signers, wallet, currency, sequence, frozen)
+                self.freeze(request, wallet, currency, sequence, frozen)
             }
-            Action::Note => Ok(()),
-            Action::Govern { ref entry } => self.govern(signers[0].key, entry).map_err(Into::into),
+            Action::Note => {
+                let keys = self.check_keys(request, &[]).map_err(|(_, reason)| reason);
+                keys.and_then(|()| self.check_books(request.book_claims()))
+            }
+            Action::Govern { ref entry } => {
+                self.govern(request.signers[0].key, entry).map_err(Into::into)
+            }
         };
         result.map_or_else(Outcome::rejected, |()| Outcome::Applied)
     }
 
-    /// A payment of one leg that claims nothing. Without a policy, the leg is all there is to judge.
+    /// A plain transfer, which claims its reference if it has a `head`. Without a policy, that and the
+    /// leg are all there is to judge.
     #[inline]
-    pub fn pay_plainly(&mut self, id: &TransferId, leg: &Leg, reference: &Reference) -> Outcome {
-        let signers = &[Signatory::first_key_of(leg.from)];
-        let payer = self.controls.find(self.parties[0][0]);
-        if payer.is_some_and(|row| self.is_guarded(&self.controls.table[row])) {
+    pub fn pay_plainly(
+        &mut self,
+        id: &TransferId,
+        leg: &Leg,
+        reference: &Reference,
+        head: &Option<Head>,
+    ) -> Outcome {
+        let (signers, hash) = (&[Signatory::first_key_of(leg.from)], self.parties[0][0]);
+        let claim = head.map(|head| Claim { wallet: leg.from, hash, head, key: *reference });
+        let payer = self.controls.find(hash);
+        let control = payer.map(|row| &self.controls.table[row]);
+        if control.is_some_and(|it| self.is_guarded(it) || !it.is_signing_key(leg.from)) {
             let (id, reference, memo) = (*id, *reference, Digest::default());
-            let request = Request { id, signers, reference, claims: false, memo };
-            return outcome(self.spend(&request, std::slice::from_ref(leg), None));
+            let in_books = Some(claim.as_slice());
+            let request = Request { id, signers, reference, claims: false, in_books, memo };
+            return self.perform(&request, &Action::Pay { legs: vec![*leg] });
         }
-        self.pay_leg(signers, leg, 0, payer).map_or_else(Outcome::rejected, |()| Outcome::Applied)
+        if let Some(claim) = &claim
+            && let Err(reason) = self.check_books(std::slice::from_ref(claim))
+        {
+            return Outcome::rejected(reason);
+        }
+        let result = self.pay_leg(signers, leg, 0, payer);
+        match claim {
+            Some(claim) => self.enter_claims(&[claim], result.is_ok()),
+            None if result.is_ok() => self.enter_debits(*reference),
+            None => {}
+        }
+        result.map_or_else(Outcome::rejected, |()| Outcome::Applied)
     }
 
     /// Takes `step` for each leg in turn. The first that fails takes back all movements (E16).
@@ -208,7 +254,7 @@ impl Entry<'_> {
     /// E17.
     fn change(
         &mut self,
-        signers: &[Signatory],
+        request @ &Request { signers, .. }: &Request,
         wallet: WalletId,
         currency: Currency,
         sequence: u64,
@@ -217,6 +263,7 @@ impl Entry<'_> {
         let mut control = self.controls.copy_of(wallet);
         let (is_first, places) = (!control.has_settings(), control.places());
         let role = control.role_of(signers, setting)?;
+        self.check_books(request.book_claims())?;
         if sequence != control.next_sequence(role) {
             return Err(Rejection::WrongSequence);
         }
@@ -249,7 +296,7 @@ impl Entry<'_> {
     /// E18.
     fn freeze(
         &mut self,
-        signers: &[Signatory],
+        request @ &Request { signers, .. }: &Request,
         wallet: WalletId,
         currency: Currency,
         sequence: u64,
@@ -261,6 +308,7 @@ impl Entry<'_> {
         if let Some(policy) = authority.and_then(|control| control.policy.as_ref()) {
             policy.check_threshold(policy.approvals(issuer, signers))?;
         }
+        self.check_books(request.book_claims())?;
         let mut control = self.controls.copy_of(wallet);
         self.accounts.find(control.wallet, currency).ok_or(Rejection::NoAccount)?;
         let mut freeze = Freeze { is_frozen, ..control.freeze(currency) };

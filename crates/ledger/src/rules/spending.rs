@@ -7,7 +7,7 @@ use super::{Entry, Failure, Request, has_signed};
 use crate::Fingerprint;
 use crate::controls::Control;
 use crate::policy::Approvals;
-use crate::references::{Term, fingerprint};
+use crate::references::{Term, fingerprint, group_claim};
 
 /// The controls whose daily limits an order uses, as they are to be if it is applied.
 pub(super) type Charges = Vec<(WalletId, Control)>;
@@ -26,11 +26,6 @@ impl Request<'_> {
     fn claim_of(&self, wallet: WalletId) -> Fingerprint {
         fingerprint("reference", &(wallet, self.reference))
     }
-
-    fn group_claim(&self, legs: &[Leg]) -> Option<Fingerprint> {
-        Signatory::group_key(self.signers, legs)
-            .map(|it| fingerprint("group", &(it, self.reference)))
-    }
 }
 
 impl Entry<'_> {
@@ -45,6 +40,7 @@ impl Entry<'_> {
         legs: &[Leg],
         terms: Option<&HoldTerms>,
     ) -> Result<(), Failure> {
+        self.check_keys(request, legs)?;
         let (signers, mut charges) = (request.signers, Charges::new());
         let payers = self.parties.iter().map(|&[from, _]| self.controls.get(from));
         let debits = SmallVec::<[_; 2]>::from_iter(legs.iter().zip(payers));
@@ -64,12 +60,20 @@ impl Entry<'_> {
             }
         }
         drop(debits);
+        self.check_books(request.book_claims()).map_err(|reason| (0, reason))?;
         let result = match terms {
             Some(terms) => self.place(request, terms),
             None => self.pay(signers, legs),
         };
         match result {
-            Ok(()) => self.keep(claims, charges),
+            Ok(()) => {
+                self.keep(request, claims, charges);
+                let names_payers = request.claims && request.id.deadline().payer_count() != Some(0);
+                // Those that it names have no books, and the reference is no other wallet's.
+                if request.book_claims().is_empty() && !names_payers {
+                    self.enter_debits(request.reference);
+                }
+            }
             Err((_, reason)) if reason.is_kept() => {
                 self.keep_rejection(request, legs, unsigned, claims)?;
             }
@@ -100,7 +104,7 @@ impl Entry<'_> {
         for account in accounts.collect::<Result<SmallVec<[_; 2]>, _>>()? {
             self.undo_log.keep_rejection(self.accounts, account);
         }
-        self.keep(claims, Charges::new());
+        self.keep(request, claims, Charges::new());
         Ok(())
     }
 
@@ -117,16 +121,17 @@ impl Entry<'_> {
         let mut claims = SmallVec::new();
         for (index, leg) in self.payers_legs(request, legs) {
             let claim = claim_of(leg);
-            if is_claimed(&claim) {
+            if is_claimed(&claim) || self.books.find(self.parties[index][0]).is_some() {
                 return Err((index, Rejection::DuplicateReference));
             }
             claims.push(claim);
         }
-        if let Some(claim) = request.group_claim(legs)
+        if let Some(key) = Signatory::group_key(request.signers, legs)
             && request.claims
             && self.governance.configuration().rules().group_keys
         {
-            if is_claimed(&claim) {
+            let claim = group_claim(key, request.reference);
+            if is_claimed(&claim) || self.has_book(key) {
                 return Err((0, Rejection::DuplicateReference));
             }
             claims.push(claim);
@@ -152,13 +157,19 @@ impl Entry<'_> {
         terms: &HoldTerms,
         amounts: Option<&[u64]>,
     ) -> Result<Claims, Failure> {
-        let claims = self.governance.configuration().claims_widely(request.id.deadline());
+        let claims = request.in_books.is_none()
+            && self.governance.configuration().claims_widely(request.id.deadline());
         let Some(amounts) = amounts.filter(|_| claims) else { return Ok(Claims::new()) };
         let is_own = |(leg, &amount): (&Leg, &u64)| leg.from == terms.resolver && amount > 0;
-        let own =
-            terms.legs.iter().zip(amounts).any(is_own).then(|| request.claim_of(terms.resolver));
-        let claims = Claims::from_iter(own.into_iter().chain(request.group_claim(&terms.legs)));
-        match claims.iter().any(|it| self.references.is_claimed(it, self.timestamp)) {
+        let own = terms.legs.iter().zip(amounts).any(is_own).then_some(terms.resolver);
+        let group = Signatory::group_key(request.signers, &terms.legs);
+        let claims = [
+            own.map(|it| request.claim_of(it)),
+            group.map(|it| group_claim(it, request.reference)),
+        ];
+        let claims = Claims::from_iter(claims.into_iter().flatten());
+        let is_claimed = claims.iter().any(|it| self.references.is_claimed(it, self.timestamp));
+        match is_claimed || own.into_iter().chain(group).any(|it| self.has_book(it)) {
             true => Err((0, Rejection::DuplicateReference)),
             false => Ok(claims),
         }
@@ -200,12 +211,19 @@ impl Entry<'_> {
         })
     }
 
-    pub(super) fn keep(&mut self, mut claims: Claims, charges: Charges) {
+    pub(super) fn keep(&mut self, request: &Request, mut claims: Claims, charges: Charges) {
         if let Some(end) = self.governance.claim_end(self.timestamp).filter(|_| !claims.is_empty())
         {
             claims.sort_unstable();
             claims.dedup();
             self.references.add(Term { start: self.timestamp, end }, &claims);
+            // Only the last of several signers can be a group key.
+            if request.in_books.is_none()
+                && request.signers.len() > 1
+                && request.id.deadline().payer_count().is_some()
+            {
+                self.references.note_group_claim(end);
+            }
         }
         for (wallet, control) in charges {
             self.undo_log.put_control(self.controls, wallet, control);

@@ -218,7 +218,9 @@ fn holds_policies_and_supplies_are_those_of_an_independent_replay() {
         let logs = [Log { validator: 0, entries, must_be_complete: true }];
         assert_eq!(judge(committee, opening_balances, &[], &record, &logs), [], "{seed}");
     }
-    let reasons = Rejection::ALL[Rejection::TooManyAccounts as usize..].iter();
+    let reasons = Rejection::ALL
+        [Rejection::TooManyAccounts as usize..Rejection::ApprovalRequired as usize]
+        .iter();
     assert!(reasons.copied().map(Outcome::rejected).all(|it| outcomes.contains(&it)));
     assert!(resolved > 500, "only {resolved} holds have ended");
 }

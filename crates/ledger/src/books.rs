@@ -1,0 +1,148 @@
+//! The head of each open book, and what a block has added to them (B1 to B6).
+//!
+//! The entries themselves go to history. Books are numbered as they open, alike on every validator,
+//! and are never closed.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
+use tidewater_protocol::{BookEntry, Head, Position, Reference, Rejection};
+
+use crate::prefetch::prefetch;
+use crate::table::{self, RowNumber, Table};
+use crate::undo_log::UndoLog;
+use crate::wallet_hash::WalletHash;
+use crate::window::{Row, Window};
+
+/// A book's place among all that have opened.
+pub type BookNumber = RowNumber;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Book {
+    wallet: WalletHash,
+    pub head: Head,
+    pub count: u64,
+    /// One past the position of the latest transfer that opened it or added to it, or zero.
+    pub changes_end: Position,
+    /// Its place among the [`Addition`]s of that transfer's block.
+    #[borsh(skip)]
+    pub addition: u32,
+}
+
+impl table::Row for Book {
+    type Key = WalletHash;
+
+    fn key(&self) -> &WalletHash {
+        &self.wallet
+    }
+}
+
+/// What one block has added to one book, and how it found that.
+#[derive(Clone)]
+pub(crate) struct Addition {
+    pub number: BookNumber,
+    pub before: Book,
+    pub entries: SmallVec<[BookEntry; 1]>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Books {
+    pub table: Table<Book, 256>,
+    pub window: Window,
+}
+
+impl Books {
+    /// The wallet's book, if it is open.
+    #[inline]
+    pub fn find(&self, wallet: WalletHash) -> Option<BookNumber> {
+        (self.table.len() > 0).then(|| self.table.find(&wallet, |_| true))?
+    }
+
+    /// Opens a book at the latest position (B6). The head that it then has can be claimed at once.
+    pub fn open(
+        &mut self,
+        wallet: WalletHash,
+        first: Head,
+        entries: Vec<BookEntry>,
+        undo_log: &mut UndoLog,
+    ) -> BookNumber {
+        let before = Book { wallet, head: first, count: 0, changes_end: Position(0), addition: 0 };
+        let (head, count) = (first.after(&entries), entries.len() as u64);
+        let (changes_end, addition) = (undo_log.next_position(), undo_log.books.len() as u32);
+        let number = self.table.push(Book { wallet, head, count, changes_end, addition });
+        undo_log.books.push(Addition { number, before, entries: entries.into() });
+        self.window.add(Row::head(number, &head));
+        number
+    }
+
+    /// Whether a search that found no `key` up to `head` proves that the book lacks it (B3).
+    #[inline]
+    pub fn check(
+        &self,
+        number: BookNumber,
+        head: &Head,
+        key: Reference,
+        undo_log: &UndoLog,
+    ) -> Result<(), Rejection> {
+        let book = &self.table[number];
+        let is_present = book.head == *head && book.changes_end <= undo_log.first_position;
+        if !is_present && !self.window.has(&Row::head(number, head)) {
+            Err(Rejection::StaleBook)
+        } else if self.window.has(&Row::key(number, key)) {
+            Err(Rejection::DuplicateReference)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Enters a key at the latest position (B4, B5).
+    #[inline]
+    pub fn enter(
+        &mut self,
+        number: BookNumber,
+        key: Reference,
+        is_paid: bool,
+        undo_log: &mut UndoLog,
+    ) {
+        let (book, end) = (&mut self.table[number], undo_log.next_position());
+        if book.changes_end <= undo_log.first_position {
+            self.window.add(Row::head(number, &book.head));
+            undo_log.books.push(Addition { number, before: *book, entries: SmallVec::new() });
+            book.addition = undo_log.books.len() as u32 - 1;
+        }
+        let entry = BookEntry::new(key, end - 1, is_paid);
+        undo_log.books[book.addition as usize].entries.push(entry);
+        (book.head, book.count, book.changes_end) = (book.head.next(&entry), book.count + 1, end);
+        // A head from before a key's first row ends with that row, and a search up to a later one finds
+        // the key. So a client that repeats one reference needs no second row, and crowds no index.
+        let row = Row::key(number, key);
+        if !self.window.has(&row) {
+            self.window.add(row);
+        }
+    }
+
+    /// Takes back a block that found `len` books, but not its rows in the window.
+    pub fn undo(&mut self, additions: Vec<Addition>, len: BookNumber) {
+        additions.into_iter().for_each(|it| self.table[it.number] = it.before);
+        self.table.pop_while(|number, _| number >= len);
+    }
+
+    /// Brings into the cache what it takes to check and enter these keys, with these heads if any.
+    pub fn warm<'a>(
+        &self,
+        keys: impl Iterator<Item = (WalletHash, Reference, Option<&'a Head>)> + Clone,
+    ) {
+        if self.table.len() == 0 {
+            return;
+        }
+        self.table.warm_slots(keys.clone().map(|(wallet, ..)| wallet));
+        for (wallet, key, head) in keys {
+            if let Some(number) = self.table.guess(&wallet) {
+                let book = &self.table[number];
+                prefetch(&book.count);
+                prefetch(&book.addition);
+                self.window.warm(&Row::key(number, key));
+                head.into_iter().for_each(|head| self.window.warm(&Row::head(number, head)));
+            }
+        }
+    }
+}
