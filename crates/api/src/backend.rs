@@ -8,8 +8,9 @@ use tidewater_protocol::{
     LatestGovernance, Position, Signatory, Timestamp, Transfer, TransferId, Uptime,
 };
 use tidewater_rpc::{
-    BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
-    NodeStatus, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage, BookQuery,
+    HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, RecordsQuery, Refusal,
+    SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 
 use crate::{Answers, Caller};
@@ -44,6 +45,12 @@ pub enum Unavailable {
     /// The cursor or `next` does not come from this account's statement.
     #[error("the position is not the right one in this account's statement; read that again")]
     BadCursor,
+    /// The page's `end` does not go with its height or position, in this book.
+    #[error("this book has no such entries at that height or position; confirm its head again")]
+    NotInBook,
+    /// The wallet is not among the signers of the transfer at that position.
+    #[error("the wallet has not signed the transfer at that position")]
+    NotSigned,
     /// Its disk or its archive let it down.
     #[error("this validator cannot read its data ({0}); ask another")]
     Storage(String),
@@ -142,6 +149,23 @@ pub trait Backend: Send + Sync + 'static {
         caller: &Caller,
         query: StatementQuery,
     ) -> Result<StatementPage, Unavailable>;
+
+    /// The head of a wallet's book.
+    async fn book(&self, caller: &Caller, query: BookQuery) -> Result<BookAnswer, Unavailable>;
+
+    /// A page of that book. The query's range is not empty, and its limit is not 0.
+    async fn book_entries(
+        &self,
+        caller: &Caller,
+        query: BookEntriesQuery,
+    ) -> Result<BookPage, Unavailable>;
+
+    /// The first few of these records, in order: at least one.
+    async fn records(
+        &self,
+        caller: &Caller,
+        query: RecordsQuery,
+    ) -> Result<Vec<LogRecord>, Unavailable>;
 
     /// Committed blocks from `from` on: at least one.
     async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable>;

@@ -55,9 +55,10 @@ impl CallError {
     fn codes(&self) -> (&'static str, StatusCode, Code) {
         let unavailable = |name| (name, StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);
         match self {
-            Self::Malformed(_) | Self::Unavailable(Unavailable::BadCursor) => {
-                ("malformed", StatusCode::BAD_REQUEST, Code::InvalidArgument)
-            }
+            Self::Malformed(_)
+            | Self::Unavailable(
+                Unavailable::BadCursor | Unavailable::NotInBook | Unavailable::NotSigned,
+            ) => ("malformed", StatusCode::BAD_REQUEST, Code::InvalidArgument),
             Self::TooLarge => ("too_large", StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
             Self::UnknownCurrency(_) => {
                 ("unknown_currency", StatusCode::BAD_REQUEST, Code::InvalidArgument)

@@ -127,6 +127,32 @@ impl Tidewater for Grpc {
         Ok(Response::new(page.into()))
     }
 
+    async fn get_book(
+        &self,
+        request: Request<proto::GetBookRequest>,
+    ) -> Reply<proto::GetBookResponse> {
+        let (service, message) = open(request);
+        Ok(Response::new(service.book(message.try_into().map_err(CallError::from)?).await?.into()))
+    }
+
+    async fn get_book_entries(
+        &self,
+        request: Request<proto::GetBookEntriesRequest>,
+    ) -> Reply<proto::GetBookEntriesResponse> {
+        let (service, message) = open(request);
+        let page = service.book_entries(message.try_into().map_err(CallError::from)?).await?;
+        Ok(Response::new(page.into()))
+    }
+
+    async fn get_records(
+        &self,
+        request: Request<proto::GetRecordsRequest>,
+    ) -> Reply<proto::LogPage> {
+        let (service, message) = open(request);
+        let records = service.records(message.try_into().map_err(CallError::from)?).await?;
+        Ok(Response::new(records.into()))
+    }
+
     async fn get_handovers(
         &self,
         request: Request<proto::GetHandoversRequest>,

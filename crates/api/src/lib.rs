@@ -31,8 +31,8 @@ pub use permission::is_on_loopback;
 pub use server::{BindError, Server};
 pub use session::Answers;
 pub use tidewater_rpc::{
-    Answer, BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord,
-    Lookup, NodeStatus, Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage,
-    StatementQuery,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage,
+    BookQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, Origin, Reason,
+    RecordsQuery, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
 };
 pub use tls::{Certificate, TlsError};

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use tidewater_api::{
-    Answers, ApiConfig, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId,
-    LogQuery, LogRecord, Lookup, NodeStatus, Server, SettingsAnswer, SettingsQuery, StatementPage,
-    StatementQuery, Unavailable, async_trait,
+    Answers, ApiConfig, Backend, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer,
+    BookEntriesQuery, BookPage, BookQuery, Caller, ClientId, LogQuery, LogRecord, Lookup,
+    NodeStatus, RecordsQuery, Server, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    Unavailable, async_trait,
 };
 use tidewater_protocol::{
     Balance, Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
@@ -115,6 +116,15 @@ impl Backend for Lagging {
         unreachable!()
     }
     async fn wait_for_position(&self, _: Position) -> Position {
+        unreachable!()
+    }
+    async fn book(&self, _: &Caller, _: BookQuery) -> Result<BookAnswer, Unavailable> {
+        unreachable!()
+    }
+    async fn book_entries(&self, _: &Caller, _: BookEntriesQuery) -> Result<BookPage, Unavailable> {
+        unreachable!()
+    }
+    async fn records(&self, _: &Caller, _: RecordsQuery) -> Result<Vec<LogRecord>, Unavailable> {
         unreachable!()
     }
     async fn blocks(&self, _: &Caller, _: Height) -> Result<BlockPage, Unavailable> {

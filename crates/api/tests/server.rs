@@ -14,9 +14,10 @@ use futures_util::{FutureExt, StreamExt, future, stream};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tidewater_api::{
-    Answer, Answers, ApiConfig, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId,
-    Credential, Limits, LogQuery, LogRecord, Lookup, NodeStatus, Server, SettingsAnswer,
-    SettingsQuery, StatementPage, StatementQuery, Unavailable, async_trait, json,
+    Answer, Answers, ApiConfig, Backend, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer,
+    BookEntriesQuery, BookPage, BookQuery, Caller, ClientId, Credential, Limits, LogQuery,
+    LogRecord, Lookup, NodeStatus, RecordsQuery, Server, SettingsAnswer, SettingsQuery,
+    StatementPage, StatementQuery, Unavailable, async_trait, json,
 };
 use tidewater_protocol::{
     Action, Batch, BatchDigest, Currency, Digest, EpochShare, Epochs, Genesis, Governance, Height,
@@ -192,6 +193,15 @@ impl Backend for Notes {
         position + if self.is_followed_closely.load(Relaxed) { 1 } else { 1_000_000 }
     }
     async fn statement(&self, _: &Caller, _: StatementQuery) -> Result<StatementPage, Unavailable> {
+        unreachable!()
+    }
+    async fn book(&self, _: &Caller, _: BookQuery) -> Result<BookAnswer, Unavailable> {
+        unreachable!()
+    }
+    async fn book_entries(&self, _: &Caller, _: BookEntriesQuery) -> Result<BookPage, Unavailable> {
+        unreachable!()
+    }
+    async fn records(&self, _: &Caller, _: RecordsQuery) -> Result<Vec<LogRecord>, Unavailable> {
         unreachable!()
     }
     async fn blocks(&self, _: &Caller, _: Height) -> Result<BlockPage, Unavailable> {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_api::{
-    Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, HoldAnswer,
-    HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, Refusal, SettingsAnswer, SettingsQuery,
-    StatementPage, StatementQuery, Unavailable, async_trait,
+    Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery,
+    BookPage, BookQuery, Caller, ClientId, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
+    NodeStatus, RecordsQuery, Refusal, SettingsAnswer, SettingsQuery, StatementPage,
+    StatementQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, FreezeStatus, Genesis,
@@ -278,6 +279,18 @@ impl Backend for NodeBackend {
         }
         let (records, next_cursor) = page.ok_or(Unavailable::Behind)?;
         Ok(StatementPage { records, next_cursor })
+    }
+
+    async fn book(&self, _: &Caller, _: BookQuery) -> Result<BookAnswer, Unavailable> {
+        Err(Unavailable::Behind)
+    }
+
+    async fn book_entries(&self, _: &Caller, _: BookEntriesQuery) -> Result<BookPage, Unavailable> {
+        Err(Unavailable::Behind)
+    }
+
+    async fn records(&self, _: &Caller, _: RecordsQuery) -> Result<Vec<LogRecord>, Unavailable> {
+        Err(Unavailable::Behind)
     }
 
     async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable> {

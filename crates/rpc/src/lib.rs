@@ -4,6 +4,7 @@
 //! Decoding checks shapes only. Signatures are for the client to check.
 
 mod answers;
+mod books;
 mod codec;
 mod convert;
 mod refusal;
@@ -12,6 +13,7 @@ pub use answers::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord,
     Lookup, NodeStatus, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, Subject,
 };
+pub use books::{BookAnswer, BookEntriesQuery, BookPage, BookQuery, Origin, RecordsQuery};
 pub use convert::{Malformed, Replies};
 pub use refusal::{Reason, Refusal};
 
@@ -28,5 +30,7 @@ pub mod proto {
 pub const MAX_TRANSFERS_PER_REQUEST: usize = 1024;
 /// The largest gRPC request.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
-/// The most records in a page of the log.
+/// The most records in a page of the log, and the most positions that one call can ask for.
 pub const MAX_PAGE_RECORDS: usize = 1024;
+/// The most entries that one call can ask for. A book's opening entries may come on top.
+pub const MAX_BOOK_PAGE_ENTRIES: usize = 1 << 15;

@@ -197,7 +197,7 @@ impl From<rpc::LogRecord> for Record {
 pub struct Page {
     /// Oldest first in the log, newest first in a statement.
     pub records: Vec<Record>,
-    /// The `from` or `cursor` of the next page. Null at a statement's end.
+    /// The `from` or `cursor` of the next page. Null at a statement's end, and for records by position.
     #[schema(value_type = Option<u64>)]
     pub next: Option<Position>,
 }
@@ -261,4 +261,33 @@ pub struct Hold {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<schema::Share>)]
     pub share: Option<EpochShare>,
+}
+
+/// One validator's word on a book.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Book {
+    /// What is signed.
+    #[serde(flatten)]
+    #[schema(value_type = schema::BookStatus)]
+    pub status: tidewater_protocol::BookStatus,
+    /// If a signature was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<schema::Share>)]
+    pub share: Option<EpochShare>,
+}
+
+/// Consecutive entries of a book.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct BookPage {
+    /// The head before the first of them.
+    #[schema(value_type = String)]
+    pub head_before: tidewater_protocol::Head,
+    /// At least one. 24 bytes each, oldest first. The last has the number `end` - 1.
+    pub entries: String,
+}
+
+impl From<rpc::BookPage> for BookPage {
+    fn from(page: rpc::BookPage) -> Self {
+        Self { head_before: page.head_before, entries: hex::encode(page.packed_entries()) }
+    }
 }

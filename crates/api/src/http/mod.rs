@@ -2,6 +2,7 @@
 //! declarations as its routes.
 
 mod answer_sheet;
+mod books;
 mod handovers;
 pub mod json;
 mod reads;
@@ -41,6 +42,9 @@ fn declared() -> (Router, utoipa::openapi::OpenApi) {
             .routes(routes!(reads::settings))
             .routes(routes!(reads::hold))
             .routes(routes!(reads::statement))
+            .routes(routes!(books::book))
+            .routes(routes!(books::entries))
+            .routes(routes!(books::records))
             .routes(routes!(reads::log))
             .routes(routes!(reads::follow))
             .routes(routes!(reads::status))

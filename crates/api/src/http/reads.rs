@@ -19,9 +19,9 @@ use super::{json, schema};
 use crate::error::CallError;
 use crate::service::Service;
 
-type Reply<T> = Result<Json<T>, CallError>;
-type InPath<T> = Result<Path<T>, PathRejection>;
-type InQuery<T> = Result<Query<T>, QueryRejection>;
+pub(super) type Reply<T> = Result<Json<T>, CallError>;
+pub(super) type InPath<T> = Result<Path<T>, PathRejection>;
+pub(super) type InQuery<T> = Result<Query<T>, QueryRejection>;
 
 /// Look a transfer up by its id.
 ///
@@ -120,9 +120,9 @@ pub(super) async fn balance(
 #[into_params(parameter_in = Query)]
 pub(super) struct SettingsOptions {
     /// A recent height. Left out, the latest.
-    height: Option<u64>,
+    pub height: Option<u64>,
     /// Whether to sign the answer. f+1 equal answers confirm it.
-    signed: bool,
+    pub signed: bool,
 }
 
 /// Read a wallet's keys, policy and consent, and its account's reserves, held total and freeze.
@@ -238,7 +238,7 @@ pub(super) async fn log(
     page_of(&service, records, Some(next)).await
 }
 
-async fn page_of(
+pub(super) async fn page_of(
     service: &Service,
     records: Vec<LogRecord>,
     next: Option<Position>,

@@ -142,6 +142,18 @@ pub struct HoldStatus {
     timestamp: u64,
 }
 
+/// A wallet's book after the block at `height`.
+#[derive(Deserialize, ToSchema)]
+pub struct BookStatus {
+    wallet: String,
+    /// The hash of all its entries.
+    head: String,
+    /// How many entries it has.
+    count: u64,
+    height: u64,
+    timestamp: u64,
+}
+
 /// `threshold` of the keys can do anything, and fewer can spend up to the daily limits.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -1,6 +1,7 @@
 //! The calls themselves, the same for both transports: each is metered and
 //! bounded here, then put to the backend.
 
+mod books;
 mod following;
 
 use std::sync::Arc;
@@ -23,14 +24,15 @@ use crate::{Backend, Caller, Unavailable};
 
 const DEFAULT_PAGE_RECORDS: usize = 100;
 const GOVERNANCE_BYTES_PER_READ: usize = 16 << 10;
-/// A statement's records lie far apart, so each is a read of its own.
+/// A statement's records may lie far apart.
 const MAX_STATEMENT_RECORDS: usize = 200;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 /// About what a record with its receipt takes in memory, beside its transfer.
 const RECORD_BYTES: usize = 1 << 10;
 /// A page of handovers ends once it is this large. Even as JSON it stays under gRPC's usual 4 MB.
 const FULL_HANDOVER_PAGE_BYTES: usize = 256 << 10;
-const LOG_RECORDS_PER_READ: usize = 16;
+/// Where they lie far apart, the time that they take is charged on top.
+const RECORDS_PER_READ: usize = 16;
 /// About what a full page of blocks or of batches costs.
 const RAW_PAGE_READS: usize = 128;
 
@@ -87,7 +89,17 @@ impl Service {
         Ok(self.caller.write(work).await?)
     }
 
-    /// The same for records, which count as the client's memory meanwhile.
+    /// The same for data of this size, which counts as the client's memory meanwhile.
+    pub async fn write_held<T: Send + 'static>(
+        &self,
+        size_bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        let _data = self.call.hold(size_bytes)?;
+        self.write(work).await
+    }
+
+    /// The same for records.
     pub async fn write_records<T: Send + 'static>(
         &self,
         records: Vec<LogRecord>,
@@ -123,9 +135,7 @@ impl Service {
         write: impl FnOnce(&Genesis) -> T + Send + 'static,
     ) -> Result<T, CallError> {
         let backend = self.backend.clone();
-        self.call
-            .pay_for_page(1 + backend.genesis().validators.len() / LOG_RECORDS_PER_READ)
-            .await?;
+        self.call.pay_for_page(1 + backend.genesis().validators.len() / RECORDS_PER_READ).await?;
         self.write(move || write(backend.genesis())).await
     }
 
@@ -235,9 +245,9 @@ impl Service {
         let limit = page_limit(query.limit, MAX_STATEMENT_RECORDS);
         self.check_currency(query.currency).await?;
         let page = self.backend.statement(&self.caller, StatementQuery { limit, ..query });
-        let mut page = self
-            .paid_in_advance(Subject::Wallet(query.wallet), limit, page, |page| page.records.len())
-            .await?;
+        let (subject, full_price) = (Subject::Wallet(query.wallet), limit / RECORDS_PER_READ);
+        let price = |page: &StatementPage| page.records.len() / RECORDS_PER_READ;
+        let mut page = self.paid_in_advance(subject, full_price, page, price).await?;
         keep_period(&mut page, &query);
         Ok(page)
     }
@@ -245,15 +255,10 @@ impl Service {
     pub async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, CallError> {
         let limit = page_limit(query.limit, MAX_PAGE_RECORDS);
         let page = self.backend.log(&self.caller, LogQuery { limit, ..query });
-        let price = |records: &Vec<LogRecord>| records.len() / LOG_RECORDS_PER_READ;
-        let mut records =
-            self.paid_in_advance(Subject::Log, limit / LOG_RECORDS_PER_READ, page, price).await?;
-        let mut bytes = 0;
-        records.retain(|record| {
-            bytes += record.transfer.bytes().len();
-            bytes <= MAX_PAGE_BYTES
-        });
-        Ok(records)
+        let price = |records: &Vec<LogRecord>| records.len() / RECORDS_PER_READ;
+        self.paid_in_advance(Subject::Log, limit / RECORDS_PER_READ, page, price)
+            .await
+            .map(keep_one_page)
     }
 
     pub async fn blocks(&self, from: Height) -> Result<BlockPage, CallError> {
@@ -265,8 +270,7 @@ impl Service {
         digests.truncate(MAX_PAGE_RECORDS);
         digests.shrink_to_fit();
         let page = self.backend.batches(&self.caller, digests);
-        let price =
-            |batch: &Batch| 1 + batch.header().transfer_count as usize / LOG_RECORDS_PER_READ;
+        let price = |batch: &Batch| 1 + batch.header().transfer_count as usize / RECORDS_PER_READ;
         self.paid_in_advance(Subject::Log, RAW_PAGE_READS, page, |page| {
             page.iter().map(price).sum()
         })
@@ -287,6 +291,15 @@ impl Service {
         self.call.settle_reads(full_price, page.as_ref().map_or(0, price));
         page
     }
+}
+
+fn keep_one_page(mut records: Vec<LogRecord>) -> Vec<LogRecord> {
+    let mut bytes = 0;
+    records.retain(|record| {
+        bytes += record.transfer.bytes().len();
+        bytes <= MAX_PAGE_BYTES
+    });
+    records
 }
 
 /// Dates can go back, but none is after its timestamp. So only a timestamp ends the search (T2).

@@ -1,5 +1,6 @@
 //! Between the Rust types and their gRPC form.
 
+mod books;
 mod handovers;
 mod history;
 mod proofs;

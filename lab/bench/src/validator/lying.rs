@@ -5,9 +5,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_adversary::ClientLies;
 use tidewater_api::{
-    Answer, Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, Caller, ClientId, HoldAnswer,
-    HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, SettingsAnswer, SettingsQuery,
-    StatementPage, StatementQuery, Unavailable, async_trait,
+    Answer, Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery,
+    BookPage, BookQuery, Caller, ClientId, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
+    NodeStatus, RecordsQuery, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    Unavailable, async_trait,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
@@ -167,6 +168,31 @@ impl Backend for LyingBackend {
         query: StatementQuery,
     ) -> Result<StatementPage, Unavailable> {
         self.honest.statement(caller, query).await
+    }
+
+    async fn book(&self, caller: &Caller, query: BookQuery) -> Result<BookAnswer, Unavailable> {
+        self.honest.book(caller, query).await
+    }
+
+    async fn book_entries(
+        &self,
+        caller: &Caller,
+        query: BookEntriesQuery,
+    ) -> Result<BookPage, Unavailable> {
+        let mut page = self.honest.book_entries(caller, query).await?;
+        if self.lies.lock().is_engaged() {
+            // A client who believed this would take a used key for free.
+            page.entries.last_mut().expect("a page has an entry").0[0] ^= 1;
+        }
+        Ok(page)
+    }
+
+    async fn records(
+        &self,
+        caller: &Caller,
+        query: RecordsQuery,
+    ) -> Result<Vec<LogRecord>, Unavailable> {
+        self.honest.records(caller, query).await
     }
 
     async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable> {

@@ -5,8 +5,9 @@
 use prost::Message;
 use tidewater_protocol::{Batch, BatchDigest, Currency, Position, codec};
 use tidewater_rpc::{
-    Answer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus, Reason, Replies,
-    SettingsQuery, StatementPage, StatementQuery, proto,
+    Answer, BalanceQuery, BlockPage, BookEntriesQuery, BookPage, BookQuery, LogQuery, LogRecord,
+    Lookup, NodeStatus, Reason, RecordsQuery, Replies, SettingsQuery, StatementPage,
+    StatementQuery, proto,
 };
 use tidewater_testkit::START;
 
@@ -71,6 +72,10 @@ pub fn run(input: &[u8]) -> bool {
         | converts::<proto::GetBalanceRequest, BalanceQuery>(input)
         | converts::<proto::GetSettingsRequest, SettingsQuery>(input)
         | converts::<proto::GetHoldRequest, tidewater_rpc::HoldQuery>(input)
+        | converts::<proto::GetBookRequest, BookQuery>(input)
+        | converts::<proto::GetBookEntriesRequest, BookEntriesQuery>(input)
+        | converts::<proto::GetBookEntriesResponse, BookPage>(input)
+        | converts::<proto::GetRecordsRequest, RecordsQuery>(input)
         | converts::<proto::Policy, tidewater_protocol::Policy>(input)
         | converts::<proto::GetStatementRequest, StatementQuery>(input)
         | converts::<proto::GetBlocksResponse, BlockPage>(input)
