@@ -1,7 +1,8 @@
-//! Which accounts each entry of one cut has moved: the stuff of [`Signposts`](crate::Signposts).
+//! Which accounts each entry of one cut has moved, and which books the cut added to:
+//! the stuff of [`Signposts`](crate::Signposts).
 
 use borsh::BorshDeserialize;
-use tidewater_ledger::Line;
+use tidewater_ledger::{BookNumber, Line};
 use tidewater_protocol::{
     Batch, BlockResults, Currency, Height, Leg, Outcome, Position, Timestamp, WalletId,
 };
@@ -36,6 +37,11 @@ impl Signpost {
 /// Whoever makes a collision can slow a statement, but no more than by paying the account itself.
 pub(crate) fn hash_of((wallet, currency): (WalletId, Currency)) -> u64 {
     xxh3_64_with_seed(&wallet.0, xxh3_64_with_seed(&currency.code(), 0)) >> OFFSET_BITS
+}
+
+/// A book has one signpost in each cut that added to it, at the cut's first position.
+pub(crate) fn hash_of_book(book: BookNumber) -> u64 {
+    xxh3_64_with_seed(&book.to_le_bytes(), 0) >> OFFSET_BITS
 }
 
 /// The earliest date and the latest timestamp, of the blocks that are dated before their timestamps (T2).
@@ -75,6 +81,11 @@ impl Movements {
         self.setback = widest(own.into_iter().chain([self.setback]));
     }
 
+    /// Notes that the cut adds to these books.
+    pub fn add_books(&mut self, books: impl IntoIterator<Item = BookNumber>) {
+        self.packed.extend(books.into_iter().map(|book| hash_of_book(book) << OFFSET_BITS));
+    }
+
     fn add_entry(&mut self, outcome: Outcome, legs: impl Iterator<Item = Leg>) {
         let has_room = self.packed.len() < MOST_MOVEMENTS && self.entry_count >> OFFSET_BITS == 0;
         for Leg { from, to, currency, .. } in
@@ -97,6 +108,7 @@ impl Movements {
             }
             all.add_block(&results);
         }
+        all.add_books(chunk.books()?);
         Ok(all)
     }
 

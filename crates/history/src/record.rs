@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger::{ExecutedBatch, ExecutedBlock, Line};
+use tidewater_ledger::{BookPage, ExecutedBatch, ExecutedBlock, Line};
 use tidewater_protocol::{Batch, BatchHeader, Block, BlockResults, Digest, Position, codec};
 
 use crate::run::{GROUP_ENTRIES, Group, Run, Spot, Tally};
@@ -16,6 +16,8 @@ pub struct BlockRecord {
     pub results: BlockResults,
     /// One for each of its batches.
     pub batches: Vec<BatchRecord>,
+    /// What it added to each book, in any order.
+    pub books: Arc<[BookPage]>,
 }
 
 /// What became of each transfer in a batch.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tidewater_api::{
     Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery,
     BookPage, BookQuery, Caller, ClientId, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
-    NodeStatus, RecordsQuery, Refusal, SettingsAnswer, SettingsQuery, StatementPage,
+    NodeStatus, Origin, RecordsQuery, Refusal, SettingsAnswer, SettingsQuery, StatementPage,
     StatementQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
@@ -17,7 +17,9 @@ use tidewater_protocol::{
     Governance, Height, LatestGovernance, LatestHeight, Position, Signatory, Statement, Supply,
     Timestamp, Transfer, TransferId, Uptime,
 };
-use tidewater_replica::{self as replica, Entry, ReadError, Reader, UnprovenEntry};
+use tidewater_replica::{
+    self as replica, BookOrigin, BookRead, Entry, ReadError, Reader, UnprovenEntry,
+};
 use tidewater_validator::Input;
 
 use crate::history;
@@ -29,7 +31,7 @@ const SIGNATURE_POLLS: usize = 100;
 const SIGNATURE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Several round trips to a quorum, or a handover.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
-/// A page of a statement ends after this long, since each record may wait for the archive. A search for
+/// A page of a statement, of a book or of records ends after this long, since each record may wait for the archive. A search for
 /// a signpost may take as long again.
 const PAGE_TIME: Duration = Duration::from_secs(2);
 
@@ -281,16 +283,54 @@ impl Backend for NodeBackend {
         Ok(StatementPage { records, next_cursor })
     }
 
-    async fn book(&self, _: &Caller, _: BookQuery) -> Result<BookAnswer, Unavailable> {
-        Err(Unavailable::Behind)
+    async fn book(&self, caller: &Caller, query: BookQuery) -> Result<BookAnswer, Unavailable> {
+        if query.height.is_none() {
+            self.confirm_current(self.now()).await?;
+        }
+        self.read(caller, move |reader, seat| {
+            let status = reader.book(query.wallet, query.height)?;
+            let share = query.signed.then(|| sign(seat, &status)).transpose()?;
+            Ok(BookAnswer { status, share })
+        })
+        .await
     }
 
-    async fn book_entries(&self, _: &Caller, _: BookEntriesQuery) -> Result<BookPage, Unavailable> {
-        Err(Unavailable::Behind)
+    async fn book_entries(
+        &self,
+        caller: &Caller,
+        query: BookEntriesQuery,
+    ) -> Result<BookPage, Unavailable> {
+        let origin = match query.origin {
+            Origin::Height(height) => BookOrigin::Height(height),
+            Origin::Position(position) => BookOrigin::Position(position),
+        };
+        let read =
+            BookRead { wallet: query.wallet, numbers: query.numbers(), limit: query.limit, origin };
+        self.read(caller, move |reader, Pen(_, parts)| {
+            let signposts = Some(&parts.archiving.signposts);
+            let (head_before, entries) = reader.book_entries(read, signposts, page_timer())?;
+            Ok(BookPage { head_before, entries })
+        })
+        .await
     }
 
-    async fn records(&self, _: &Caller, _: RecordsQuery) -> Result<Vec<LogRecord>, Unavailable> {
-        Err(Unavailable::Behind)
+    async fn records(
+        &self,
+        caller: &Caller,
+        query: RecordsQuery,
+    ) -> Result<Vec<LogRecord>, Unavailable> {
+        let read = || {
+            let RecordsQuery { wallet, positions, proofs } = query.clone();
+            self.read(caller, move |reader, _| {
+                if_signed(match proofs {
+                    true => reader.records(wallet, &positions, page_timer()).map(proven),
+                    false => {
+                        reader.unproven_records(wallet, &positions, page_timer()).map(unproven)
+                    }
+                })
+            })
+        };
+        once_signed(read).await?.ok_or(Unavailable::Behind)
     }
 
     async fn blocks(&self, caller: &Caller, from: Height) -> Result<BlockPage, Unavailable> {
@@ -436,5 +476,7 @@ fn explain(error: ReadError) -> Unavailable {
         ReadError::Behind | ReadError::Uncertified => Unavailable::Behind,
         ReadError::TooOld => Unavailable::HeightTooOld,
         ReadError::BadCursor => Unavailable::BadCursor,
+        ReadError::NotInBook => Unavailable::NotInBook,
+        ReadError::NotSigned => Unavailable::NotSigned,
     }
 }

@@ -207,7 +207,8 @@ impl Executor {
         let mut ledger = self.shared.ledger.write();
         let (mut uncut, governance) = (self.shared.uncut.write(), ledger.governance().clone());
         uncut.ids.extend(ledger.sealed_by(&block).into_iter().map(|ids| (ids.bucket, ids)));
-        uncut.blocks.push_back(Arc::new(BlockRecord { block, results, batches: records }));
+        let books = ledger.book_pages(&block).into();
+        uncut.blocks.push_back(Arc::new(BlockRecord { block, results, batches: records, books }));
         ledger.finalize();
         if ends_cut {
             uncut.due.push_back(DueCut {

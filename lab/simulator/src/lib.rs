@@ -20,6 +20,7 @@ mod meter;
 mod network;
 mod profile;
 mod read_back;
+mod read_books;
 mod report;
 mod roster;
 mod scenario;

@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 
-use tidewater_checker::{self as checker, Ending, Entry, Log};
-use tidewater_protocol::{Position, Transfer, TransferId, ValidatorIndex};
+use tidewater_checker::{self as checker, Ending, Entry, Log, Promise};
+use tidewater_protocol::{Position, Transfer, TransferId, ValidatorIndex, WalletId};
 use tidewater_replica::Reader;
 
 use crate::clients::{believe, lookup};
 use crate::host::Process;
+use crate::read_books::{self, Flaw};
 use crate::surroundings::Surroundings;
 
 const PAGE: usize = 1024;
@@ -26,6 +27,8 @@ pub struct ReadBack {
     /// The blocks whose batches were all found.
     blocks_checked: usize,
     unasked: Vec<TransferId>,
+    /// The wallets whose books are left to read, once the log has been.
+    unread_books: Option<Vec<WalletId>>,
     pub lookups: Vec<checker::Lookup>,
 }
 
@@ -44,6 +47,7 @@ impl ReadBack {
             whole_length: 0,
             blocks_checked: 0,
             unasked: sample.copied().collect(),
+            unread_books: None,
             lookups,
         }
     }
@@ -103,6 +107,20 @@ impl ReadBack {
             };
             self.lookups.push(checker::Lookup { validator: self.validator.0, id, answer });
             self.unasked.pop();
+        }
+        let unread = self.unread_books.get_or_insert_with(|| read_books::sample(&self.entries));
+        while let Some(&wallet) = unread.last() {
+            match read_books::check(&process.reader, wallet, &self.entries) {
+                Ok(()) => world.meter.count("books read back", 1),
+                Err(Flaw::Unreadable(error)) => {
+                    return Some(format!("cannot give a book: {error}"));
+                }
+                Err(Flaw::False(flaw)) => {
+                    let detail = format!("gave a book of {wallet} that {flaw}");
+                    world.watch.accuse(self.validator, Promise::AckedIsSaved, &detail);
+                }
+            }
+            unread.pop();
         }
         // What it has served may have come from its peers.
         (!process.status().history.is_whole).then(|| "is not whole".into())

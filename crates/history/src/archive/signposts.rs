@@ -10,13 +10,14 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
+use tidewater_ledger::BookNumber;
 use tidewater_protocol::{Currency, Cut, CutNumber, Height, Position, Timestamp, WalletId};
 use tidewater_storage::Error;
 use tidewater_storage::disk::Caching;
 
 use super::Archive;
 use super::signpost_list::{Get, List, Summary};
-use crate::movements::{Setback, Signpost, hash_of, widest};
+use crate::movements::{Setback, Signpost, hash_of, hash_of_book, widest};
 use crate::{Chunk, FileId, History, Movements};
 
 /// So many lists are merged into one of the next level.
@@ -138,7 +139,7 @@ impl Signposts {
             let lists = Vec::from_iter(later.map(|(span, summary)| (*span, *summary)));
             drop(made);
             let (found, (last, _)) =
-                self.find(lists, account, start..=Position(u64::MAX), (false, 1))?;
+                self.find(lists, hash_of(account), start..=Position(u64::MAX), (false, 1))?;
             first = last.end();
             Some(found.first().copied())
         })
@@ -155,15 +156,34 @@ impl Signposts {
         let mut fetched_from = Position(u64::MAX);
         move |position| {
             if position < fetched_from && has_time() {
-                fetched_from = self.fetch_ahead(account, position, count);
+                fetched_from =
+                    self.fetch_ahead(hash_of(account), position, count, Chunk::rehearse_receipt);
             }
             count = count.saturating_sub(1);
             has_time()
         }
     }
 
-    /// Says how far back it has come.
-    fn fetch_ahead(&self, account: Account, position: Position, count: usize) -> Position {
+    /// The same for one who reads a book back to the entry numbered `start`. Tell it each position that the book
+    /// leads to, and in about how many cuts the rest lies.
+    pub fn guide_to_book(&self, book: BookNumber, start: u64) -> impl FnMut(Position, usize) {
+        let mut fetched_from = Position(u64::MAX);
+        move |position, cuts| {
+            if position < fetched_from {
+                let read = |chunk: &Chunk, _| chunk.rehearse_book(book, start);
+                fetched_from = self.fetch_ahead(hash_of_book(book), position, cuts, read);
+            }
+        }
+    }
+
+    /// Fetches what `read` needs at the next `count` signposts. Says how far back it has come.
+    fn fetch_ahead(
+        &self,
+        account: u64,
+        position: Position,
+        count: usize,
+        read: impl Fn(&Chunk, Position) -> Result<(), Error>,
+    ) -> Position {
         let (history, count) = (&self.history, count.min(MOST_AHEAD));
         let Ok(Some(cut)) = history.table().by_position(position) else { return position };
         if history.shelf().has(FileId::chunk(&cut)) || count < 2 {
@@ -176,9 +196,8 @@ impl Signposts {
         let found = self.find(lists, account, Position(0)..=position, (true, count));
         let Some((found, (_, oldest))) = found else { return cut.first_position };
         let place = |&it| Some((FileId::chunk(&history.table().by_position(it).ok()??), it));
-        let has_fetched = history.prefetch(found.iter().filter_map(place), |chunk, &position| {
-            chunk.results_path(chunk.run(position, 1)?.results().height).map(drop)
-        });
+        let has_fetched =
+            history.prefetch(found.iter().filter_map(place), |chunk, &it| read(chunk, it));
         if has_fetched { found.get(count - 1).copied().unwrap_or(oldest.start) } else { position }
     }
 
@@ -187,12 +206,12 @@ impl Signposts {
     fn find(
         &self,
         mut lists: Vec<(Span, Summary)>,
-        account: Account,
+        account: u64,
         positions: RangeInclusive<Position>,
         way @ (_, limit): (bool, usize),
     ) -> Option<(Vec<Position>, (Span, Summary))> {
         let [start, end] =
-            [positions.start(), positions.end()].map(|it| Signpost::new(hash_of(account), *it));
+            [positions.start(), positions.end()].map(|it| Signpost::new(account, *it));
         let look = |&(span, summary): &_, get: Get| {
             List::new(&self.archive, span).find((summary, get), &(start..=end), way)
         };

@@ -1,7 +1,7 @@
 //! What lies where in a chunk.
 //!
 //! For each block come its batches, its [`Outline`] and the block itself. A batch is its groups, its
-//! lines and then its own encoding. After the last block come the three indexes and the roots of
+//! lines and then its own encoding. After the last block come the indexes, the books and the roots of
 //! the runs of blocks. The [`Contents`] end the last page.
 
 use std::ops::Range;
@@ -14,6 +14,8 @@ use super::index::{Index, Row};
 use crate::run::{Group, Tally};
 
 pub(super) const FORMAT: u32 = 1;
+/// Of a cut that added to a book. Its [`Books`](super::books::Books) come just before the [`Contents`].
+pub(super) const FORMAT_WITH_BOOKS: u32 = 2;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Contents {

@@ -3,14 +3,15 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use tidewater_ledger::{Bucket, Fingerprint};
+use tidewater_ledger::{BookNumber, BookPage, Bucket, Fingerprint};
 use tidewater_protocol::{
     Batch, BatchDigest, Block, BlockResults, Height, MerklePath, MerkleTree, Position,
 };
 use tidewater_storage::Error;
 
+use super::books::Books;
 use super::index::{FAN_OUT, Row, read_rows};
-use super::layout::{BatchRow, BlockRow, Contents, FORMAT, IdRow, Outline};
+use super::layout::{BatchRow, BlockRow, Contents, FORMAT, FORMAT_WITH_BOOKS, IdRow, Outline};
 use crate::run::{GROUP_ENTRIES, Group, Run, Spot};
 use crate::{PAGE_BYTES, Pages};
 
@@ -18,17 +19,23 @@ use crate::{PAGE_BYTES, Pages};
 pub struct Chunk {
     pages: Pages,
     contents: Contents,
+    books: Books,
 }
 
 impl Chunk {
     /// Reads its table of contents.
     pub fn open(pages: Pages) -> Result<Self, Error> {
         let end = pages.content_bytes();
-        let contents: Contents = pages.decode(end.saturating_sub(Contents::SIZE_BYTES)..end)?;
-        if contents.format != FORMAT || contents.blocks.count == 0 {
-            return Err(pages.id().damaged_at(end));
-        }
-        Ok(Self { pages, contents })
+        let start = end.saturating_sub(Contents::SIZE_BYTES);
+        let contents: Contents = pages.decode(start..end)?;
+        let books = match (contents.format, contents.blocks.count) {
+            (FORMAT, 1..) => Books::default(),
+            (FORMAT_WITH_BOOKS, 1..) => {
+                pages.decode(start.saturating_sub(Books::SIZE_BYTES)..start)?
+            }
+            _ => return Err(pages.id().damaged_at(end)),
+        };
+        Ok(Self { pages, contents, books })
     }
 
     /// Its bytes.
@@ -107,6 +114,32 @@ impl Chunk {
         Ok(row.filter(|row| row.key == key).map(|row| row.position))
     }
 
+    /// What the cut added to a book, up to the end of `numbers`. It may begin before their start.
+    /// Its `previous` is in an earlier cut, and it has no entries if the cut added only later ones.
+    /// `None` if the cut added nothing, or left the book shorter than that.
+    pub fn book_page(
+        &self,
+        book: BookNumber,
+        numbers: Range<u64>,
+    ) -> Result<Option<BookPage>, Error> {
+        self.books.page(&self.pages, book, numbers)
+    }
+
+    /// Reads what a quiet book's page from `start` on will need, for [`History::prefetch`](crate::History::prefetch).
+    pub(crate) fn rehearse_book(&self, book: BookNumber, start: u64) -> Result<(), Error> {
+        self.books.rehearse(&self.pages, book, start)
+    }
+
+    /// The same for the receipt at `position`.
+    pub fn rehearse_receipt(&self, position: Position) -> Result<(), Error> {
+        self.results_path(self.run(position, 1)?.results().height).map(drop)
+    }
+
+    /// The books that the cut added to, in order, with repeats.
+    pub(crate) fn books(&self) -> Result<Vec<BookNumber>, Error> {
+        self.books.numbers(&self.pages)
+    }
+
     /// Reads every page, and then makes each call that a reader makes.
     pub fn check(&self) -> Result<(), Error> {
         self.pages.check()?;
@@ -127,7 +160,7 @@ impl Chunk {
         if !self.contents.closed.is_empty() {
             self.find_id(self.contents.closed.start, &Fingerprint::default())?;
         }
-        Ok(())
+        self.book_page(choice as BookNumber, 0..1).map(drop)
     }
 
     fn block_count(&self) -> u64 {

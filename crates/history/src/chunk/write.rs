@@ -1,13 +1,18 @@
 //! Writing a chunk in one pass, with little of it in memory.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use tidewater_ledger::{Bucket, Fingerprint};
+use tidewater_ledger::{BookPage, Bucket, Fingerprint};
 use tidewater_protocol::{
     Batch, BlockResults, Cut, CutNumber, Digest, Epoch, MerkleTree, Position,
 };
 
+use super::books::Books;
 use super::index::{FAN_OUT, Index, IndexWriter, Row};
-use super::layout::{BatchOutline, BatchRow, BlockRow, Contents, FORMAT, IdRow, Outline};
+use super::layout::{
+    BatchOutline, BatchRow, BlockRow, Contents, FORMAT, FORMAT_WITH_BOOKS, IdRow, Outline,
+};
 use crate::{BatchRecord, BlockRecord, FileKind, PAGE_BYTES, PageWriter};
 
 /// Makes the bytes of one chunk. Give it each block's batches and then that block, and after the
@@ -22,6 +27,8 @@ pub struct ChunkWriter {
     outlines: Vec<BatchOutline>,
     blocks: Vec<BlockRow>,
     batches: Vec<BatchRow>,
+    books: Vec<Arc<[BookPage]>>,
+    books_bytes: u64,
     ids: Option<IndexWriter<IdRow>>,
     last_id: Option<(Bucket, Fingerprint)>,
 }
@@ -29,9 +36,22 @@ pub struct ChunkWriter {
 impl ChunkWriter {
     /// Begins the chunk of cut `number`, which follows the block with the results `before`.
     pub fn new(number: CutNumber, before: &BlockResults) -> Self {
-        let (out, ends, outlines, blocks, batches, ids, last_id) = Default::default();
+        let (out, ends, outlines, blocks, batches, books, books_bytes, ids, last_id) =
+            Default::default();
         let first_closed = Bucket::at(before.timestamp);
-        Self { out, number, first_closed, ends, outlines, blocks, batches, ids, last_id }
+        Self {
+            out,
+            number,
+            first_closed,
+            ends,
+            outlines,
+            blocks,
+            batches,
+            books,
+            books_bytes,
+            ids,
+            last_id,
+        }
     }
 
     /// Adds the next batch of the next block.
@@ -56,6 +76,8 @@ impl ChunkWriter {
             outline: self.out.encode(&Outline { results, batches }),
             block_end: self.out.encode(&record.block).end,
         });
+        self.books.push(record.books.clone());
+        self.books_bytes += record.books.iter().map(Books::size_bytes_of).sum::<u64>();
         self.ends = Some((self.ends.map_or(results, |(first, _)| first), results));
     }
 
@@ -79,6 +101,11 @@ impl ChunkWriter {
         self.out.buffered_bytes()
     }
 
+    /// The most that the books of its blocks will take. They are written last.
+    pub fn books_bytes(&self) -> u64 {
+        self.books_bytes
+    }
+
     /// The chunk's next pages.
     pub fn take(&mut self) -> Bytes {
         self.out.take()
@@ -89,22 +116,26 @@ impl ChunkWriter {
     /// # Panics
     /// If there was no block.
     pub fn finish(self, epoch: Epoch) -> (Cut, Vec<u8>) {
-        let Self { mut out, number, first_closed, ends, blocks, mut batches, ids, .. } = self;
+        let Self { mut out, number, first_closed, ends, blocks, mut batches, books, ids, .. } =
+            self;
         let (first, last) = ends.expect("a cut has a block");
         let results = MerkleTree::new(blocks.iter().map(|row| row.leaf).collect());
         batches.sort_by_key(|row| row.digest);
+        let ids = ids.unwrap_or_else(|| IndexWriter::new(&out)).finish(&mut out);
+        let books = Books::write(&mut out, books.iter().flat_map(|pages| pages.iter()));
         let contents = Contents {
             first_height: first.height,
             closed: first_closed..Bucket::at(last.timestamp),
-            ids: ids.unwrap_or_else(|| IndexWriter::new(&out)).finish(&mut out),
+            ids,
             batches: Index::write(&mut out, batches),
             blocks: Index::write(&mut out, blocks),
             roots_offset: out.offset(),
-            format: FORMAT,
+            format: books.map_or(FORMAT, |_| FORMAT_WITH_BOOKS),
         };
         results.level(FAN_OUT.ilog2()).iter().for_each(|root| out.write(&root.0));
-        let end = out.offset() + Contents::SIZE_BYTES;
+        let end = out.offset() + books.map_or(0, |_| Books::SIZE_BYTES) + Contents::SIZE_BYTES;
         out.write(&vec![0; (end.next_multiple_of(PAGE_BYTES) - end) as usize]);
+        books.iter().for_each(|books| _ = out.encode(books));
         out.encode(&contents);
         let (id, rest) = out.finish(FileKind::Chunk, number);
         let cut = Cut {

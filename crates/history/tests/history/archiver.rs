@@ -53,7 +53,7 @@ impl Validator {
         self.store.put_commit(&self.network.commit(std::slice::from_ref(&block))).unwrap();
         let results = *ExecutedBlock::new(&block, Position(0), Vec::new()).results();
         self.tip = (block.reference(), results);
-        BlockRecord { block, results, batches: Vec::new() }
+        BlockRecord { block, results, batches: Vec::new(), books: Default::default() }
     }
 
     /// Adds a sealed cut of one empty block.

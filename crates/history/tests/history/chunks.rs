@@ -61,7 +61,12 @@ impl Sample {
             sealed.extend(ledger.sealed_by(&block));
             ledger.finalize();
             parent = block.reference();
-            let record = BlockRecord { block, results: *executed.results(), batches: records };
+            let record = BlockRecord {
+                block,
+                results: *executed.results(),
+                batches: records,
+                books: Default::default(),
+            };
             writer.add_block(&record);
             bytes.extend(writer.take());
             blocks.push((record, executed, batches));

@@ -1,6 +1,7 @@
 //! Files of pages, chunks, the table of cuts, and the archive.
 
 mod archiver;
+mod books;
 mod chunks;
 mod pages;
 mod pieces;

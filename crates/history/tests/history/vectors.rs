@@ -46,7 +46,7 @@ fn a_stored_chunk_can_be_read_and_is_written_again_byte_for_byte() {
             batches.push(BatchRecord::new(&executed, &lines));
             writer.add_batch(&batch, batches.last().unwrap());
         }
-        writer.add_block(&BlockRecord { block, results, batches });
+        writer.add_block(&BlockRecord { block, results, batches, books: Default::default() });
     }
     ids.sort_unstable();
     ids.retain(|(bucket, _)| bucket.end() <= chunk.results(last).unwrap().timestamp);

@@ -46,7 +46,7 @@ fn a4_a_past_period_is_read_without_what_came_after() {
 #[test]
 fn a_statement_waits_while_its_last_page_keeps_the_client_over_its_limit() {
     let mut testnet = Testnet::write(1);
-    let limits = tidewater_api::Limits { reads_per_s: 25, ..tidewater_api::Limits::LOCAL };
+    let limits = tidewater_api::Limits { reads_per_s: 2, ..tidewater_api::Limits::LOCAL };
     testnet.configs[0].api.anonymous = Some(limits);
     testnet.start_the_rest();
     assert!(testnet.submit(0, &[(); 110].map(|()| testnet.transfer())).iter().all(Result::is_ok));

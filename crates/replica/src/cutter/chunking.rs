@@ -65,7 +65,7 @@ impl Chunking {
         let items = (newest.next_position().0 - self.before.next_position().0)
             + (newest.height.0 - self.before.height.0);
         let buffered_bytes = match &self.stage {
-            Stage::Adding(writer) => writer.buffered_bytes(),
+            Stage::Adding(writer) => writer.buffered_bytes() + writer.books_bytes() as usize,
             Stage::Publishing(_) => 0,
         };
         headers.map(|it| u64::from(it.size_bytes)).sum::<u64>()
@@ -145,6 +145,7 @@ impl Chunking {
             } else {
                 writer.add_block(&record);
                 self.movements.add_block(&record.results);
+                self.movements.add_books(record.books.iter().map(|page| page.book));
                 self.next = (height.next(), 0);
             }
             return Some(());

@@ -3,6 +3,8 @@
 //! Each debit links to the one before, or to a credit shortly after that. So a read of one debit
 //! passes at most 63 credits, however many there are.
 
+use std::ops::ControlFlow;
+
 use tidewater_history::Run;
 use tidewater_ledger::Debit;
 use tidewater_protocol::{Balance, Currency, DebitCount, Height, Position, WalletId};
@@ -12,6 +14,9 @@ use super::{ReadError, Reader, Statement, UnprovenEntry};
 
 /// A page ends once it has passed this many credits for each debit that was asked for.
 const CREDITS_PER_DEBIT: usize = 4;
+
+/// No more lie between the ledger's cursor of an account's debits and the latest of them.
+const MOST_CREDITS_PASSED: usize = 63;
 
 type Account = (WalletId, Currency);
 
@@ -55,7 +60,8 @@ impl Reader {
         self.walk_to_debit(latest.and_then(|(_, near)| near), Position(0), account, &mut 0)
     }
 
-    /// Up to `limit` of the account's debits, going back in time from the one at `cursor`.
+    /// Up to `limit` of the account's debits, going back in time from `cursor`. That is a debit, or
+    /// the cursor in an opening entry of a book.
     pub fn debits(
         &self,
         account: Account,
@@ -79,10 +85,11 @@ impl Reader {
     fn page_of_debits<E>(
         &self,
         account: Account,
-        mut cursor: Option<Position>,
+        cursor: Option<Position>,
         limit: usize,
         present: Present<E>,
     ) -> Result<Statement<E>, ReadError> {
+        let mut cursor = cursor.map(|near| self.debit_near(near, account)).transpose()?;
         let (mut page, mut credits) = (Statement { entries: Vec::new(), next: cursor }, 0);
         let mut failure = None;
         for _ in 0..limit {
@@ -117,6 +124,34 @@ impl Reader {
         Ok((run, debit.ok_or(ReadError::BadCursor)?))
     }
 
+    /// The debit at a client's cursor, or shortly before it.
+    fn debit_near(&self, mut position: Position, account: Account) -> Result<Position, ReadError> {
+        for _ in 0..=MOST_CREDITS_PASSED {
+            match self.step_back(position, account)? {
+                ControlFlow::Break(()) => return Ok(position),
+                ControlFlow::Continue(previous) => {
+                    position = previous.ok_or(ReadError::BadCursor)?
+                }
+            }
+        }
+        Err(ReadError::BadCursor)
+    }
+
+    /// Stops at a debit, and goes on from a credit to the movement before it.
+    fn step_back(
+        &self,
+        position: Position,
+        account: Account,
+    ) -> Result<ControlFlow<(), Option<Position>>, ReadError> {
+        let run = self.shared.run(position, 1)?;
+        let transfer = run.transfer(0);
+        if transfer.debits(account.0, account.1) {
+            return Ok(ControlFlow::Break(()));
+        }
+        let link = run.line(0).link(&transfer, account.0, account.1).ok_or(ReadError::BadCursor)?;
+        Ok(ControlFlow::Continue(link.previous(position)))
+    }
+
     /// The first debit on the way back from `near`, unless it is before `start`. No client chooses
     /// `near`, so the way is short.
     fn walk_to_debit(
@@ -127,14 +162,10 @@ impl Reader {
         credits: &mut usize,
     ) -> Result<Option<Position>, ReadError> {
         while let Some(position) = near.filter(|&it| it >= start) {
-            let run = self.shared.run(position, 1)?;
-            let transfer = run.transfer(0);
-            if transfer.debits(account.0, account.1) {
+            let ControlFlow::Continue(previous) = self.step_back(position, account)? else {
                 return Ok(Some(position));
-            }
-            let link =
-                run.line(0).link(&transfer, account.0, account.1).ok_or(ReadError::BadCursor)?;
-            (near, *credits) = (link.previous(position), *credits + 1);
+            };
+            (near, *credits) = (previous, *credits + 1);
         }
         Ok(None)
     }

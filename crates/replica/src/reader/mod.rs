@@ -5,6 +5,7 @@
 
 mod auditors;
 mod balances;
+mod books;
 mod coding;
 mod dates;
 mod debits;
@@ -23,6 +24,7 @@ use tidewater_protocol::{
     Position, Receipt, Settings, Transfer, TransferId, Verified, WalletId,
 };
 
+pub use self::books::{BookOrigin, BookPart, BookRead};
 pub use self::entries::Statement;
 pub use self::ids::Lookup;
 use crate::shared::Shared;
@@ -70,6 +72,12 @@ pub enum ReadError {
     /// The cursor does not come from this statement.
     #[error("the cursor names no transfer of this wallet in this currency")]
     BadCursor,
+    /// The entries that are wanted do not go with the height or the position.
+    #[error("the book has no such entries there")]
+    NotInBook,
+    /// The wallet is not among the transfer's signers.
+    #[error("the wallet has not signed that transfer")]
+    NotSigned,
 }
 
 /// What the ledger says about a transfer when it is submitted.

@@ -21,7 +21,7 @@ use crate::rig::Rig;
 pub const CODED: u64 = 8;
 const AGREED: Height = Height(BLOCKS - 1);
 
-fn coding() -> Parameters {
+pub fn coding() -> Parameters {
     TestNetwork::with_cuts(4, 700).genesis.parameters.with(AddedParameter::CodeAfterMs, 40_000)
 }
 
@@ -37,7 +37,7 @@ pub fn history() -> History {
 }
 
 /// Near its end, the other three members declare their pieces of the first cuts.
-fn agreed(mut history: History) -> History {
+pub fn agreed(mut history: History) -> History {
     let (network, old) = (&history.network, history.blocks.split_off(AGREED.0 as usize - 1));
     let now = old[0].timestamp();
     let batch = declarations(network, CODED, now);

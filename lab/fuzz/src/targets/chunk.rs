@@ -8,8 +8,9 @@ use tidewater_protocol::{CutNumber, Height};
 
 use crate::cluster::Cluster;
 
-/// A chunk's table of contents lies at the end of a page, so the padding goes before this much.
-const END_BYTES: usize = 72;
+/// A chunk's table of contents lies at the end of a page, after the place of its books. So the
+/// padding goes before this much.
+const END_BYTES: usize = 20 + 72;
 const MOST_BLOCKS: usize = 16;
 
 pub fn examples() -> Vec<Vec<u8>> {
@@ -33,6 +34,11 @@ pub fn run(input: &[u8]) -> bool {
     assert!(Pages::new(other, bytes.clone()).read(0..1).is_err(), "a file has two names");
 
     let Ok(chunk) = Chunk::open(Pages::new(id, bytes)) else { return false };
+    for (book, numbers) in [(0, 0..1), (0, 1..u64::MAX), (1, 0..3), (u32::MAX, 2..2_000)] {
+        if let Ok(Some(page)) = chunk.book_page(book, numbers.clone()) {
+            assert_eq!(page.entries.len() as u64, numbers.end.saturating_sub(page.count_before));
+        }
+    }
     for height in (chunk.heights().start().0..=chunk.heights().end().0).take(MOST_BLOCKS) {
         _ = chunk.probe(height);
         let results = chunk.results(Height(height));
