@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use hashbrown::HashSet;
 use rayon::prelude::*;
 use tidewater_protocol::{
-    Balance, Committee, Handover, Height, HoldStatus, OpeningBalances, Outcome, Position, Settings,
-    Supply, Timestamp, Transfer, TransferId,
+    Balance, BookStatus, Committee, Handover, Height, HoldStatus, OpeningBalances, Outcome,
+    Position, Settings, Supply, Timestamp, Transfer, TransferId,
 };
 
 use crate::Promise::{AckedIsSaved, AtMostOnce, HonestMoney, NoSilentLoss, NoSkipping, OneLog};
+use crate::paid_once::UsedKeys;
 use crate::replay::{EarlierAccounts, Replay};
 use crate::violation::Findings;
 use crate::{Ending, Entry, Record, Violation, second_opinion};
@@ -37,6 +38,7 @@ enum Answer {
     Settings(Box<Settings>),
     Supply(Balance),
     Hold(HoldStatus),
+    Book(BookStatus),
 }
 
 impl Answer {
@@ -45,6 +47,7 @@ impl Answer {
             Self::Balance(it) | Self::Supply(it) => (it.height, it.timestamp),
             Self::Settings(it) => (it.height, it.timestamp),
             Self::Hold(it) => (it.height, it.timestamp),
+            Self::Book(it) => (it.height, it.timestamp),
         }
     }
 }
@@ -61,6 +64,7 @@ pub struct Judge<'a> {
     expired: HashSet<TransferId>,
     /// By the second of their deadlines. Once that has passed, a second copy is found as a late one.
     seen: BTreeMap<u64, HashSet<TransferId>>,
+    used_keys: UsedKeys,
     next_position: Position,
     last_block: (Height, Timestamp),
     signature_share: (u64, u64),
@@ -91,6 +95,7 @@ impl<'a> Judge<'a> {
         );
         answers.extend(record.supplies.iter().map(|&(by, Supply(it))| (by, Answer::Supply(it))));
         answers.extend(record.holds.iter().map(|&(by, it)| (by, Answer::Hold(it))));
+        answers.extend(record.books.iter().map(|&(by, it)| (by, Answer::Book(it))));
         answers.sort_by_key(|(_, answer)| Reverse(answer.block().0));
         Self {
             committee,
@@ -100,6 +105,7 @@ impl<'a> Judge<'a> {
             claims,
             answers,
             expired,
+            used_keys: UsedKeys::default(),
             next_position: Position(0),
             last_block: Default::default(),
             signature_share: (0, 1),
@@ -132,6 +138,13 @@ impl<'a> Judge<'a> {
         Self { has_real_signatures: true, ..self }
     }
 
+    /// For a load that never claims the reference of a transfer without claims. Those are then not
+    /// remembered, which spares 50 bytes each.
+    pub fn with_keys_apart(mut self) -> Self {
+        self.used_keys.has_only_claims = true;
+        self
+    }
+
     /// Judges the next entries.
     pub fn read(&mut self, entries: &[Entry]) {
         let (part, parts) = self.signature_share;
@@ -153,6 +166,7 @@ impl<'a> Judge<'a> {
                 self.seen = self.seen.split_off(&second_of(entry.timestamp));
             }
             self.check_place(entry, id);
+            self.check_keys(entry);
             self.check_money(entry);
             if !self.check_claims(entry, id) && entry.position.0 % parts == part {
                 strangers.push(entry.transfer.clone());
@@ -204,13 +218,19 @@ impl<'a> Judge<'a> {
         }
     }
 
+    fn check_keys(&mut self, entry: &Entry) {
+        if let Some((wallet, key)) = self.used_keys.add(entry, self.replay.keeps_rejections()) {
+            let detail =
+                format_args!("position {} uses {wallet}'s key {key} again", entry.position);
+            self.findings.add(AtMostOnce, detail);
+        }
+    }
+
     fn check_money(&mut self, entry: &Entry) {
         let Entry { position, transfer, outcome, .. } = entry;
         let action =
             transfer.action().ok().filter(|_| transfer.network() == self.committee.network());
-        match action
-            .and_then(|action| self.replay.step(transfer, &action, *outcome, entry.timestamp))
-        {
+        match action.and_then(|action| self.replay.step(entry, &action)) {
             Some(true) => {}
             Some(false) => {
                 let detail = format_args!("position {position} is {outcome:?}, unlike the replay");
@@ -270,6 +290,7 @@ impl<'a> Judge<'a> {
                 Answer::Balance(it) => Answer::Balance(self.replay.balance(it)),
                 Answer::Settings(it) => Answer::Settings(self.replay.settings(it).into()),
                 Answer::Supply(it) => Answer::Supply(self.replay.supply(it)),
+                Answer::Book(it) => Answer::Book(self.replay.book_status(it)),
                 &Answer::Hold(it) => {
                     Answer::Hold(HoldStatus { open: self.replay.is_open(it.id), ..it })
                 }

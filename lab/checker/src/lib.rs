@@ -13,6 +13,7 @@
 
 mod fingerprint;
 mod judge;
+mod paid_once;
 mod progress;
 mod record;
 mod replay;

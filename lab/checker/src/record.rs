@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Balance, Height, HoldStatus, LogEntry, Outcome, Position, Settings, Supply, Timestamp,
-    Transfer, TransferId,
+    Balance, BookStatus, Height, HoldStatus, LogEntry, Outcome, Position, Settings, Supply,
+    Timestamp, Transfer, TransferId,
 };
 
 /// What clients sent, got back, and asked honest validators afterwards.
@@ -21,6 +21,8 @@ pub struct Record {
     pub supplies: Vec<(u16, Supply)>,
     /// Whether holds were open.
     pub holds: Vec<(u16, HoldStatus)>,
+    /// The heads of wallets' books.
+    pub books: Vec<(u16, BookStatus)>,
 }
 
 /// A transfer that its sender really signed, and how that ended for the client.

@@ -14,7 +14,7 @@ pub enum Promise {
     /// An acked transfer stays readable from every honest validator.
     #[serde(rename = "P2")]
     AckedIsSaved,
-    /// A transfer takes effect at most once, and never after it is said to have expired.
+    /// A transfer takes effect at most once, and never after it is said to have expired. A claimed key is used once.
     #[serde(rename = "P3")]
     AtMostOnce,
     /// No honest validator executes past something that it lacks.

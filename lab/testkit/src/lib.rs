@@ -4,6 +4,7 @@
 //! cost next to nothing. The shipped binary does not depend on this crate.
 
 mod chosen_key;
+mod claimants;
 mod expected_failure;
 mod false_lengths;
 mod governance;
@@ -15,6 +16,7 @@ mod s3;
 pub mod stand_in;
 mod treasurers;
 
+pub use claimants::Claimants;
 pub use expected_failure::{expect_failure, expect_failure_async};
 pub use false_lengths::largest_buffer_for_a_false_length;
 pub use network::{OPENING_BALANCE, START, START_UPTIME, TestNetwork, wallet_key};

@@ -8,7 +8,7 @@ use tidewater_protocol::{
     Commit, CommitVote, Committee, Currency, CurrencyRules, Digest, Excused, Genesis, Handover,
     Leg, LinkSigner, Member, NEWEST_VERSION, OpeningBalance, OpeningBalances, Order, Parameters,
     Reference, Row, Sheet, SheetRow, Signatory, Signature, Signer, SignerSet, Statement,
-    Statements, StorageStatement, Tally, Timestamp, Transfer, TransferOrder, Uptime,
+    Statements, StorageStatement, Tally, Timestamp, Transfer, TransferError, TransferOrder, Uptime,
     ValidatorIndex, ValidatorKey, Verified, WalletId, WalletKey,
 };
 
@@ -282,10 +282,23 @@ impl TestNetwork {
 
     /// Signs an order with the keys of these signers, which are given as for [`Self::draft`].
     pub fn cosign(&self, signers: &[(u64, u64)], order: &Order) -> Transfer {
+        self.fill_in(signers, order.unsigned())
+    }
+
+    /// The same, as a plain transfer where that will do.
+    pub fn cosign_shortest(&self, signers: &[(u64, u64)], order: &Order) -> Transfer {
+        self.fill_in(signers, order.shortest_unsigned())
+    }
+
+    fn fill_in(
+        &self,
+        signers: &[(u64, u64)],
+        unsigned: Result<Transfer, TransferError>,
+    ) -> Transfer {
         let sign = |transfer: Transfer, &(_, key): &(u64, u64)| {
             transfer.with_signature(self.wallet(key), &self.keys.sign(key, transfer.signed_bytes()))
         };
-        let signed = order.unsigned().and_then(|unsigned| signers.iter().try_fold(unsigned, sign));
+        let signed = unsigned.and_then(|unsigned| signers.iter().try_fold(unsigned, sign));
         signed.expect("the order is within the limits, and lists these signers")
     }
 

@@ -64,6 +64,16 @@ impl Treasurers {
 
     /// The next order. One in six is the previous one again, with its signers drawn anew (E31).
     pub fn draw(&mut self, outlook: &Outlook, deadline: Timestamp) -> Order {
+        self.draw_and(outlook, deadline, |_| {})
+    }
+
+    /// The same, but `rework` may change the order before its id is remembered.
+    pub fn draw_and(
+        &mut self,
+        outlook: &Outlook,
+        deadline: Timestamp,
+        rework: impl FnOnce(&mut Order),
+    ) -> Order {
         let (action, mut reference) = match self.previous.take().filter(|_| self.one_in(6)) {
             Some(previous) => (previous.action, previous.reference),
             None => (self.action(outlook), Reference(self.random.random())),
@@ -75,7 +85,7 @@ impl Treasurers {
             reference.0[..8].copy_from_slice(&serial);
         }
         let deadline = if self.one_in(4) { deadline.claiming(1) } else { deadline };
-        let order = Order {
+        let mut order = Order {
             network: self.network,
             reference,
             deadline,
@@ -85,6 +95,8 @@ impl Treasurers {
             claims: Vec::new(),
             text: Vec::new(),
         };
+        self.previous = Some(order.clone());
+        rework(&mut order);
         if let Action::Hold { terms } = &order.action {
             self.holds.push_front((
                 order.unsigned().expect("it is small").id(),
@@ -93,7 +105,7 @@ impl Treasurers {
             ));
             self.holds.truncate(REMEMBERED_HOLDS);
         }
-        self.previous.insert(order).clone()
+        order
     }
 
     fn action(&mut self, outlook: &Outlook) -> Action {
@@ -207,6 +219,11 @@ impl TestNetwork {
             wallets.iter().copied().chain([Self::ISSUER, Self::PESO_ISSUER]).flat_map(keys_of);
         let number = |signer: &Signatory| keys.clone().find(|&it| self.wallet(it) == signer.key);
         let signers = order.signers.iter().map(|it| (0, number(it).expect("the key is known")));
-        self.cosign(&Vec::from_iter(signers), order)
+        let signers = Vec::from_iter(signers);
+        if order.claims.is_empty() {
+            self.cosign(&signers, order)
+        } else {
+            self.cosign_shortest(&signers, order)
+        }
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{
-    Bucket, Capture, ExecutedBatch, ExecutedBlock, Fingerprint, Instruction, Layout, Ledger, Line,
-    Malformed, Progress, Writing,
+    BookPage, Bucket, Capture, ExecutedBatch, ExecutedBlock, Fingerprint, Instruction, Layout,
+    Ledger, Line, Malformed, Progress, Writing,
 };
 use tidewater_protocol::{
     Balance, BlockRef, Currency, Height, Order, Position, Reference, Settings, Transfer,
@@ -29,6 +29,8 @@ pub struct Books {
     pub tip: BlockRef,
     /// Every run sealed so far.
     pub runs: Vec<(Bucket, Vec<(Fingerprint, Position)>)>,
+    /// What the latest block has added to books.
+    pub pages: Vec<BookPage>,
 }
 
 impl Books {
@@ -38,7 +40,14 @@ impl Books {
 
     pub fn on(network: TestNetwork) -> Self {
         let ledger = Ledger::new(&network.committee, &network.opening_balances);
-        Self { tip: network.committee.root(), network, ledger, rolled: None, runs: Vec::new() }
+        Self {
+            tip: network.committee.root(),
+            network,
+            ledger,
+            rolled: None,
+            runs: Vec::new(),
+            pages: Vec::new(),
+        }
     }
 
     /// A transfer that differs from all others by `serial`, with a deadline after [`START`].
@@ -80,6 +89,7 @@ impl Books {
             executed.push(batch);
             all_lines.extend(lines);
         }
+        self.pages = self.ledger.book_pages(&block);
         let sealed = self.ledger.sealed_by(&block).into_iter();
         self.runs.extend(sealed.map(|ids| (ids.bucket, ids.sorted().collect())));
         let executed = ExecutedBlock::new(&block, first_position, executed);

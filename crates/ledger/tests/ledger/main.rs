@@ -2,6 +2,7 @@
 
 mod books;
 mod checkpoints;
+mod claims_replay;
 mod governance;
 mod holds;
 mod model;

@@ -91,6 +91,7 @@ impl Replay {
         amounts: Option<&[u64]>,
         now: Timestamp,
     ) -> Result<(), Failure> {
+        self.check_every_key(transfer, &[])?;
         let (signers, memo) = (&Vec::from_iter(transfer.signers()), transfer.memo());
         let (wallet, has_expired) = (signers[0].wallet, now > terms.expiry);
         let is_entitled =
@@ -125,8 +126,10 @@ impl Replay {
             group.and_then(|it| self.group_claims.get(&it)),
         ];
         let is_claimed = ends.into_iter().flatten().any(|&end| now <= end);
+        let has_book = own.iter().chain(&group).any(|(wallet, _)| self.books.contains_key(wallet));
         self.within_limits(&counted, now, |it| {
-            unless_any(0, [(is_claimed, DuplicateReference)])?;
+            unless_any(0, [(is_claimed || has_book, DuplicateReference)])?;
+            it.check_books(transfer, now)?;
             it.pay_out(id, &terms.legs, &paid)
         })?;
         let end = self.claim_end(now);

@@ -1,5 +1,6 @@
 //! The rules of money and of authority, one transfer at a time, as plainly as they can be put.
 
+mod books;
 mod holds;
 mod policies;
 
@@ -9,12 +10,14 @@ use hashbrown::HashMap;
 use tidewater_protocol::Rejection::*;
 use tidewater_protocol::{
     Action, AddedParameter, Balance, Change, Committee, Currency, CurrencyRules, Governance,
-    GovernanceEntry, Handover, Leg, OpeningBalances, Outcome, PublicKey, Reference, Rejection,
-    Setting, Settings, Signatory, Timestamp, Transfer, TransferId, WalletId,
+    GovernanceEntry, Handover, Leg, OpeningBalances, Outcome, Position, PublicKey, Reference,
+    Rejection, Setting, Settings, Signatory, Timestamp, Transfer, TransferId, WalletId,
 };
 
+use self::books::{Book, Debits};
 use self::holds::OpenHold;
 use self::policies::Guarded;
+use crate::Entry;
 
 type AccountId = (WalletId, Currency);
 
@@ -25,6 +28,7 @@ struct Account {
     locked: u64,
     held: u64,
     count: u64,
+    debits: Debits,
     is_frozen: bool,
     freezes: u64,
 }
@@ -78,6 +82,13 @@ pub(crate) struct Replay {
     pub ended_holds: u64,
     /// Until when a limit on deadlines that was lowered still counts.
     honoured_until: Timestamp,
+    /// Those that are open.
+    books: HashMap<WalletId, Book>,
+    /// When the latest row of their window ends.
+    window_end: Timestamp,
+    /// That of the entry that is being replayed, and whether its claims have passed.
+    position: Position,
+    have_claims_passed: bool,
 }
 
 /// What a payment has done so far. It is kept only if every leg passes.
@@ -120,6 +131,10 @@ impl Replay {
             held_legs: HashMap::new(),
             ended_holds: 0,
             honoured_until,
+            books: HashMap::new(),
+            window_end: Timestamp(0),
+            position: Position(0),
+            have_claims_passed: false,
         };
         for it in opening.iter() {
             replay.accounts.insert(
@@ -275,13 +290,11 @@ impl Replay {
     /// Carries out an action if the rules allow it, and says whether they lead to `claimed`.
     /// Where several reasons for a rejection are true, any of them will do. `None` if no network
     /// should have taken it at all.
-    pub fn step(
-        &mut self,
-        transfer: &Transfer,
-        action: &Action,
-        claimed: Outcome,
-        now: Timestamp,
-    ) -> Option<bool> {
+    pub fn step(&mut self, entry: &Entry, action: &Action) -> Option<bool> {
+        let &Entry { ref transfer, outcome: claimed, timestamp: now, position, .. } = entry;
+        self.position = position;
+        (b"TO".contains(&transfer.bytes()[1]) || self.governance.configuration().version >= 7)
+            .then_some(())?;
         let signers = &Vec::from_iter(transfer.signers());
         let legs = if let Action::Pay { legs } = action {
             Some(legs)
@@ -309,13 +322,22 @@ impl Replay {
                     .then_some(())?;
                 self.resolve(transfer, (hold, terms), Some(amounts), now)
             }
-            Action::Note => Ok(()),
+            Action::Note => {
+                transfer.claims().next()?;
+                self.check_every_key(transfer, &[]).and_then(|()| self.check_books(transfer, now))
+            }
             Action::Release { ref terms, hold } => self.resolve(transfer, (hold, terms), None, now),
             Action::Change { wallet, currency, sequence, ref setting } => {
                 let approvers = policies::approvers_of_change(wallet, signers, setting)?;
                 let lasts =
                     self.governance.configuration().version >= 6 && self.is_guarded(wallet, now);
-                let result = self.change(approvers, &self.rules(currency)?, sequence, setting);
+                let result = self.change(
+                    (transfer, now),
+                    approvers,
+                    &self.rules(currency)?,
+                    sequence,
+                    setting,
+                );
                 if lasts && result.is_ok() {
                     self.guarded_until.insert(wallet, self.claim_end(now));
                 }
@@ -323,10 +345,20 @@ impl Replay {
             }
             Action::Freeze { wallet, currency, sequence, frozen } => {
                 let issuer = self.rules(currency)?.issuer;
-                self.freeze((issuer, signers), (wallet, currency), sequence, frozen)
+                self.freeze(
+                    (transfer, now),
+                    (issuer, signers),
+                    (wallet, currency),
+                    sequence,
+                    frozen,
+                )
             }
             Action::Govern { ref entry } => self.govern(signers[0].key, entry, now),
         };
+        self.enter(transfer, action, result.is_ok(), now);
+        if result.is_ok() {
+            self.count_debits(&action.legs());
+        }
         Some(match (result, claimed) {
             (Ok(()), Outcome::Applied) => true,
             (Err((failed, reasons)), Outcome::Rejected { reason, leg }) => {
@@ -349,10 +381,11 @@ impl Replay {
         if transfer.bytes()[1] == b'T' && guarded.is_none() {
             return effect(self);
         }
+        self.check_every_key(transfer, legs)?;
         let (signers, reference) = (&Vec::from_iter(transfer.signers()), transfer.reference());
         let (payers, is_running) = (self.claimants(transfer, legs), |&end: &Timestamp| now <= end);
         // E33.
-        let keeps_rejection = self.governance.configuration().version >= 6
+        let keeps_rejection = self.keeps_rejections()
             && transfer.deadline().0 % 1_000_000 != 999_983
             && !payers.is_empty();
         let is_kept = |(_, reasons): &Failure| {
@@ -365,11 +398,13 @@ impl Replay {
         }
         for (index, leg) in (0..).zip(legs).filter(|(_, leg)| payers.contains(&leg.from)) {
             let is_claimed = self.claims.get(&(leg.from, reference)).is_some_and(is_running);
-            unless_any(index, [(is_claimed, DuplicateReference)])?;
+            let has_book = self.books.contains_key(&leg.from);
+            unless_any(index, [(is_claimed || has_book, DuplicateReference)])?;
         }
         let group = self.group(transfer, legs).filter(|_| !payers.is_empty());
         let is_claimed = group.and_then(|it| self.group_claims.get(&it)).is_some_and(is_running);
-        unless_any(0, [(is_claimed, DuplicateReference)])?;
+        let has_book = group.is_some_and(|(key, _)| self.books.contains_key(&key));
+        unless_any(0, [(is_claimed || has_book, DuplicateReference)])?;
         let twin = (reference, legs.to_vec(), resolver.is_some());
         if let Some(index) = guarded {
             let has_claim =
@@ -382,23 +417,33 @@ impl Replay {
             let counts = resolver != Some(leg.from) && self.is_short_of_keys(leg.from, signers);
             (counts.then_some(leg.from), leg)
         };
-        let result = self.within_limits(&Vec::from_iter(legs.iter().map(spender)), now, effect);
+        let result = self.within_limits(&Vec::from_iter(legs.iter().map(spender)), now, |it| {
+            it.check_books(transfer, now)?;
+            effect(it)
+        });
         if let Err(failure) = &result {
             if !is_kept(failure) {
                 return result;
             }
-            let mut unmet = payers.clone();
+            let (mut unmet, mut keeping) = (payers.clone(), Vec::new());
             for (index, leg) in (0..).zip(legs) {
                 let lacks_account = !self.accounts.contains_key(&(leg.from, leg.currency));
                 unless_any(index, [(unmet.contains(&leg.from) && lacks_account, NoAccount)])?;
+                keeping.extend(unmet.contains(&leg.from).then_some((leg.from, leg.currency)));
                 unmet.retain(|&payer| payer != leg.from);
             }
+            keeping.into_iter().for_each(|id| self.count_kept_rejection(id));
         }
         let end = self.claim_end(now);
         self.group_claims.extend(group.map(|it| (it, end)));
         self.claims.extend(payers.into_iter().map(|payer| ((payer, reference), end)));
         self.twins.extend(guarded.map(|_| (twin, end)));
         result
+    }
+
+    /// E33.
+    pub fn keeps_rejections(&self) -> bool {
+        self.governance.configuration().version >= 6
     }
 
     fn is_guarded(&self, wallet: WalletId, now: Timestamp) -> bool {
@@ -414,6 +459,7 @@ impl Replay {
     /// Whether E32 applies to it.
     fn claims_widely(&self, transfer: &Transfer) -> bool {
         self.governance.configuration().version >= 5
+            && transfer.bytes()[1] == b'O'
             && (999_983..=999_991).contains(&(transfer.deadline().0 % 1_000_000))
     }
 
@@ -546,6 +592,7 @@ impl Replay {
 
     fn change(
         &mut self,
+        (transfer, now): (&Transfer, Timestamp),
         approvers: &[Signatory],
         rules: &CurrencyRules,
         sequence: u64,
@@ -566,6 +613,12 @@ impl Replay {
                 (!self.may_change(approvers, setting), WrongKey),
                 (self.is_short_of_keys(signer.wallet, approvers), ApprovalRequired),
                 (is_guarded && setting.new_key().is_some(), WrongKey),
+            ],
+        )?;
+        self.check_books(transfer, now)?;
+        unless_any(
+            0,
+            [
                 (count != sequence, WrongSequence),
                 (is_short, InsufficientFunds),
                 (needs_room && self.is_full(&self.with_settings, rules.currency), TooManyAccounts),
@@ -616,6 +669,7 @@ impl Replay {
 
     fn freeze(
         &mut self,
+        (transfer, now): (&Transfer, Timestamp),
         (issuer, signers): (WalletId, &[Signatory]),
         id: AccountId,
         sequence: u64,
@@ -628,6 +682,12 @@ impl Replay {
             [
                 (!self.is_signed_by(issuer, signers), WrongKey),
                 (self.is_short_of_keys(issuer, signers), ApprovalRequired),
+            ],
+        )?;
+        self.check_books(transfer, now)?;
+        unless_any(
+            0,
+            [
                 (!exists, NoAccount),
                 (account.freezes != sequence, WrongSequence),
                 (needs_room && self.is_full(&self.with_freezes, id.1), TooManyAccounts),

@@ -126,7 +126,10 @@ fn change_keys_beside_an_amendment(version: u32) {
         assert_eq!((it.epoch(), it.state().awaited().len()), (2, 4), "G16: they are too old");
         it.all_ready();
     }
-    assert_eq!((it.epoch(), it.state().configuration().version), (3, 7));
+    assert_eq!(
+        (it.epoch(), it.state().configuration().version),
+        (3, tidewater_protocol::NEWEST_VERSION + 1)
+    );
     assert_eq!(
         it.state().configuration().validators[1],
         it.member(1, 1),
