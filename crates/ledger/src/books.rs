@@ -146,3 +146,13 @@ impl Books {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sizes_are_those_that_the_memory_plan_counts_on() {
+        assert_eq!([size_of::<Row>(), size_of::<Book>(), size_of::<Addition>()], [21, 64, 112]);
+    }
+}

@@ -26,11 +26,17 @@ const BUSY_ACCOUNT_BYTES: u64 = 48;
 const SETTINGS_BYTES: u64 = 208;
 /// A hold of one leg, its index, and its account's total. Further legs take less.
 const HOLD_BYTES: u64 = 208;
+/// A wallet's book, and its index.
+const BOOK_BYTES: u64 = 64 + 21;
 /// In its bucket, and in the order by which a large bucket is written.
 const ID_BYTES: u64 = 45 + 8;
 /// A claim on a reference, and its index. It stays in memory for up to `ENDED_CLAIM_S` after its end.
 const CLAIM_BYTES: u64 = 16 + 21;
 const ENDED_CLAIM_S: u64 = 15;
+/// A key and a replaced head in the books' window, and their index. A transfer has no more for each of its weight.
+const WINDOW_BYTES: u64 = 2 * (21 + 21);
+/// What the undo log holds of a book, in a list that is at least half full.
+const ADDITION_BYTES: u64 = 2 * 112;
 /// The most that the undo log holds of a transfer, which is for one under a daily limit. It is kept
 /// for `RECENT_S`. A change of policy leaves more there, but makes no claim.
 const RECENT_BYTES: u64 = 330;
@@ -96,7 +102,10 @@ fn accounts_bytes(configuration: &Configuration, opening_accounts: u64) -> u64 {
         None => accounts,
     };
     let holds = currencies * configuration.most_held_legs();
-    (ACCOUNT_BYTES + BUSY_ACCOUNT_BYTES) * accounts + SETTINGS_BYTES * settings + HOLD_BYTES * holds
+    let book_bytes = if configuration.rules().books { BOOK_BYTES } else { 0 };
+    (ACCOUNT_BYTES + BUSY_ACCOUNT_BYTES + book_bytes) * accounts
+        + SETTINGS_BYTES * settings
+        + HOLD_BYTES * holds
 }
 
 /// The most that recent transfers take in any epoch whose ids may live at `now`. A handover frees none.
@@ -132,12 +141,15 @@ pub(super) fn recent_transfers_bytes(configuration: &Configuration, honoured: Du
         + FRESH_BYTES
 }
 
-/// The part of that which is used only if every transfer claims its reference (E22).
+/// The part of that which is used only if every transfer claims its reference (E22, E31) and adds to a book (B5).
 pub(super) fn claims_bytes(configuration: &Configuration, honoured: Duration) -> u64 {
     let parameters = &configuration.parameters;
     let lifetime =
         parameters.claim_lifetime() + honoured.saturating_sub(parameters.max_deadline_ahead());
-    transfers_per_s(configuration) * CLAIM_BYTES * (lifetime.as_secs() + RECENT_S + ENDED_CLAIM_S)
+    let kept_s = lifetime.as_secs() + RECENT_S;
+    let books_bytes = WINDOW_BYTES * kept_s + ADDITION_BYTES * RECENT_S;
+    let books_bytes = if configuration.rules().books { books_bytes } else { 0 };
+    transfers_per_s(configuration) * (CLAIM_BYTES * (kept_s + ENDED_CLAIM_S) + books_bytes)
 }
 
 fn transfers_per_s(Configuration { validators, parameters, .. }: &Configuration) -> u64 {
