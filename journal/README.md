@@ -145,6 +145,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Upgrading by replay](upgrade-by-replay.md)
 - [Running two protocol versions](two-live-versions.md)
 - [A review of the upgrade](review-of-upgrade.md)
+- [Old versions only upgrade](old-versions-only-upgrade.md)
 
 ## Links and clients
 

@@ -524,7 +524,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [members-7: `draft` and `show` pass an amendment that the validators cannot read](members-7-parameter-too-new.md)
 - [memory-1: the bound on memory left out the policies of an older network](memory-1-policies-without-a-room.md)
 - [mends-1: a member that left erased its key before any archive had the handover](mends-1-a-leaver-erases-its-key-too-soon.md)
-- [mends-2: a wiped member can call an early history a fork (open)](mends-2-a-catch-up-on-an-early-move.md)
+- [mends-2: a wiped member can call an early history a fork](mends-2-a-catch-up-on-an-early-move.md)
 - [money-1: `verify --received DAY` accepted a balance that retired keys had forged](money-1-retired-keys-and-the-day-of-receipt.md)
 - [money-2: a replaced key read later payments](money-2-a-replaced-key-reads-on.md)
 - [money-3: an issuer read any wallet's settings](money-3-an-issuer-reads-any-wallets-settings.md)
@@ -687,7 +687,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [tellers-7: on SQLite, a backup from before the upgrade stopped a running connector](tellers-7-an-old-backup-on-sqlite.md)
 - [tellers-8: the gateway paid what it had called `AM05`](tellers-8-am05-and-then-paid.md)
 - [tellers-9: an early rejection was paid while its receipt could not be had](tellers-9-no-answer-passes-for-no-rejection.md)
-- [turns-1: before version 6, an amendment can count on a member that has failed (open)](turns-1-old-declarations-before-version-6.md)
+- [turns-1: before version 6, an amendment can count on a member that has failed](turns-1-old-declarations-before-version-6.md)
 - [twice-1: a migrated database that was lost skipped the credits from before the upgrade](twice-1-a-lost-database-skips-old-credits.md)
 - [twice-1: a marker that a loss had undone was never made again](twice-1-a-marker-that-a-loss-has-undone.md)
 - [twice-2: untrue words about vetoes](twice-2-untrue-words-about-vetoes.md)

@@ -7,7 +7,7 @@
 **Cause.** The list of a signer's keys was kept when it went away. And a declaration counted for ever, so a member that failed after it did the same harm.
 
 **Fix.** A validator declares for an amendment only while it can take part (C11), and for new keys only while their signer answers. A member holds its declaration back if the next committee has lost its quorum since others declared.
-From version 6, old declarations lapse before an amendment takes effect (G16). [turns-1](turns-1-old-declarations-before-version-6.md) is what remains in earlier versions.
+From version 6, old declarations lapse before an amendment takes effect (G16). [turns-1](turns-1-old-declarations-before-version-6.md) was what remained in earlier versions.
 
 **Tests.** `g9_an_amendment_waits_for_a_member_whose_signer_is_away`, `g9_nobody_completes_an_amendment_whose_quorum_has_failed_since_it_declared`, `g16_old_declarations_are_made_again_before_an_amendment_takes_effect`.
 

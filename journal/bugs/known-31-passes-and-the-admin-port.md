@@ -22,5 +22,6 @@ The nonce is a clamped Ed25519 scalar, since Python's and Java's libraries multi
 **Cost.** 256 more digits and one multiplication for each read, and three for the validator in place of a signature check.
 
 **What is still open.** A validator can reuse a pass that it gets whole: from `curl`, from an older SDK, or before version 6. Refusing those would break the documented `curl` call, and would not help, since whoever has the pass can bind it. `pass --only-at` prints a bound one for such clients.
+[G18](../old-versions-only-upgrade.md) shortens the last case to the upgrade itself, and does not close it: reads go on below version 6, and a validator of b1e7e849 takes no bound pass.
 No other form can help while one fixed header works at every validator: the replay is then the owner's own request, byte for byte. Passes that end at each handover would stop a former member, but also every reader that has only a pass.
 `test_a_member_that_has_left_cannot_use_a_pass_that_it_was_shown` is marked.

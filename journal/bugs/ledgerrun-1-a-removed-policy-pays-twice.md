@@ -10,11 +10,9 @@
 
 **Rejected.** To look the claims up for every wallet with settings would reject a fee that such a wallet rightly sends under a payment's reference. A flag in the wallet's settings would change every checkpoint's format.
 
-**What is left.** Earlier versions keep their rule, since their blocks are sealed, and validators of b1e7e849 must get the same results.
-But a client can avoid it there. `wallet policy --remove` first sets a policy of its own key alone, which keeps E31 and ends the other keys' orders. It removes that once a claim's life has passed.
-An SDK's caller signs the removal itself, and a reset is the members' amendment, so those stay open. Validators could refuse a removal at admission, but one liar or one older validator would still order it.
+**Earlier versions** keep their rule, since their blocks are sealed, and validators of b1e7e849 must get the same results. At first `wallet policy --remove` waited 90 s there, which helped neither an SDK's caller nor a reset.
+Now this build takes no payment, no setting and no reset in them ([G18](../old-versions-only-upgrade.md)), and that wait is gone. A validator of b1e7e849, or a liar, can still order both payments until the version is raised.
 
-**Test.** `e31_outlasts_the_removal_of_the_policy`. The checker's replay has the rule as well. The command has `test_in_version_5_the_command_removes_a_policy_only_once_no_order_can_repeat`.
+**Tests.** `e31_outlasts_the_removal_of_the_policy`, and `g18_no_policy_ends_and_no_hold_is_placed`. The checker's replay has the rule as well.
 
 **Cost.** A rule of version 6, and one more hash and look-up for each debit of a wallet that has settings and no policy.
-Before that version the command takes 90 s, and refuses `--remove --out` while the policy has other keys.

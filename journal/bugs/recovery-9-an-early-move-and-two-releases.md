@@ -8,7 +8,7 @@
 
 **Fix.** If an early network's replay does not give its cuts, the start tries once more by the other rule. So it also replays the early blocks that are still in the write log.
 
-**What remains.** A member with no history that executes such a log from genesis, in place of joining, has no cuts to compare with. That is [mends-2](mends-2-a-catch-up-on-an-early-move.md).
+**What remained.** A member with no history that executed such a log from genesis, in place of joining, had no cuts to compare with. That was [mends-2](mends-2-a-catch-up-on-an-early-move.md).
 
 **Test.** `an_early_history_with_a_move_that_b1e7e849_has_upgraded_is_rebuilt_from_genesis`, on `samples/old/b1e7e849-early-move`.
 

@@ -1,4 +1,4 @@
-# turns-1: before version 6, an amendment can count on a member that has failed (open)
+# turns-1: before version 6, an amendment can count on a member that has failed
 
 **Found** by reading, while [core-3](core-3-ready-without-a-signer.md) was mended.
 
@@ -9,10 +9,9 @@ So does a move whose new machine has failed ([steps-1](steps-1-a-move-on-an-old-
 
 **Cause.** In versions 3 to 5, a declaration counts for ever.
 
-**Why it is open.** That is a rule of execution, and validators of the earlier release execute it too. Members hold their own declarations back, which covers an amendment that the last member completes. But anybody may submit an order to go without, and guests neither cast nor hear votes.
-G16 and G17 end it in version 6. An amendment that only raises the version is safe from it, since the quorum that orders it stays.
+**Fix.** That is a rule of execution, which G16 and G17 end in version 6. Below it, this build takes and declares for only an amendment that raises the version ([G18](../old-versions-only-upgrade.md)). That one is safe, since the quorum that orders it stays.
 
-**Why no rule outside execution is enough.** A move that is declared ready takes effect when G11's interval ends, with no further entry. So once its machine has failed, only a refusal to order blocks could keep it out, which is the halt itself.
-Members could refuse to batch an order to go without, or a guest's declaration. But one member of the earlier release batches it, and all must then execute it. We did not build that.
+**What is left.** A move that the old program has declared ready takes effect when G11's interval ends, with no further entry. And a validator of the old program still batches an order to go without.
+Only a refusal to order blocks could keep those out, which is the halt itself. So the upgrade's steps say to finish every pending change first.
 
-**Test.** `g16_does_not_hold_on_version_5`, which is expected to fail.
+**Tests.** `g18_no_committee_is_seated_on_old_declarations`, and `g18_version_5_lacks_g16_and_so_takes_only_what_raises_the_version`.

@@ -444,6 +444,7 @@ fn objection(screening: Screening, is_past_deadline: bool) -> Option<Reason> {
         Screening::NoHold => Some(Reason::NoHold),
         Screening::WrongKey => Some(Reason::WrongKey),
         Screening::WouldBeRejected => Some(Reason::WouldBeRejected),
+        Screening::Upgrading => Some(Reason::Upgrading),
         Screening::New | Screening::Logged(_) | Screening::Late => None,
     }
 }

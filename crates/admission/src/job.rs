@@ -73,9 +73,19 @@ pub struct Screened<C> {
 }
 
 impl<C> Screen<C> {
-    /// Does the work.
-    pub fn run(self, reader: &Reader) -> Screened<C> {
-        let screenings = reader.screen(self.transfers.iter().map(|(id, it)| (*id, &**it)));
+    /// Does the work, for a build that supports protocol versions up to `newest_version`.
+    pub fn run(self, reader: &Reader, newest_version: u32) -> Screened<C> {
+        let mut screenings = reader.screen(self.transfers.iter().map(|(id, it)| (*id, &**it)));
+        let governance = reader.governance();
+        if governance.configuration().only_upgrades_with(newest_version) {
+            for ((_, transfer), screening) in self.transfers.iter().zip(&mut screenings) {
+                let is_repeat = matches!(screening, Screening::Logged(_) | Screening::Late);
+                let entry = transfer.governance_entry();
+                if !is_repeat && !governance.admits(entry.as_ref(), newest_version) {
+                    *screening = Screening::Upgrading;
+                }
+            }
+        }
         Screened { screen: self, screenings }
     }
 }

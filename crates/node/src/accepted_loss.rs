@@ -261,7 +261,7 @@ impl LateRecall {
         match AcceptedLoss::recall(custody, &self.seat) {
             Ok(recalled) => Some(recalled.is_none() || recalled == self.assumed),
             // The next start decides whether it can do without the record.
-            Err(NodeError::DamagedLossRecord) => Some(self.assumed.is_some()),
+            Err(NodeError::DamagedLossRecord) => Some(false),
             Err(_) => {
                 self.failures += 1;
                 None

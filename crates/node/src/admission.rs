@@ -46,24 +46,26 @@ pub(crate) struct AdmissionDriver {
     metrics: Arc<Metrics>,
     /// One look-up at a time is at our own expense.
     own_look_ups: Arc<Semaphore>,
+    newest_version: u32,
 }
 
 impl AdmissionDriver {
     pub(crate) fn new(
         memory: &MemoryPlan,
-        clock: &Arc<Clock>,
         queries: &Queries,
         mailboxes: &Arc<Mailboxes>,
         metrics: &Arc<Metrics>,
+        newest_version: u32,
     ) -> Arc<Self> {
         Arc::new(Self {
             machine: Mutex::new(Admission::new(memory.sizes.admission)),
             news: Mutex::default(),
-            clock: clock.clone(),
+            clock: queries.clock.clone(),
             queries: queries.clone(),
             mailboxes: mailboxes.clone(),
             metrics: metrics.clone(),
             own_look_ups: Arc::new(Semaphore::new(1)),
+            newest_version,
         })
     }
 
@@ -232,7 +234,7 @@ impl AdmissionDriver {
                 self.queries.after(delay, move || mailboxes.workers.push_admission());
             }
             Action::Screen(screen) => {
-                let screened = screen.run(&self.queries.reader);
+                let screened = screen.run(&self.queries.reader, self.newest_version);
                 self.step(|machine, now| machine.on_screened(now, screened));
             }
             Action::LookUp(answers, look_up) => {

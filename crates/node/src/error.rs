@@ -151,8 +151,8 @@ pub enum NodeError {
     /// Nothing tells which blocks an accepted loss has undone, or who may hold them.
     #[error(
         "this validator has accepted a loss, but its signer cannot read the record, signer.left-out. \
-         Delete that file if a new epoch has begun since. If not, the data folder or the archive may \
-         be from before the loss. Then put back those that ran last, or move both away and accept the loss again"
+         Delete that file if a new epoch has begun since, or if you are sure that the data folder and the \
+         archive are those that ran last. If not, put those back first, or move both away and accept the loss again"
     )]
     DamagedLossRecord,
     /// One of our own invariants broke.

@@ -38,7 +38,7 @@ pub struct Hooks {
     pub wall_clock: WallClock,
     /// Tells how much time has truly passed.
     pub steady_clock: SteadyClock,
-    /// The newest protocol version to declare support for, and to run.
+    /// The newest protocol version to declare support for, and to run. See G18 for older ones.
     pub newest_version: u32,
     /// Lets keys that name no signer start, to serve the log of a former protocol. They sign nothing.
     pub may_lack_signer: bool,

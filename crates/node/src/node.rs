@@ -78,9 +78,9 @@ impl Node {
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
         let turn = TurnFile::open(&config.data, clock.now().ledger)?;
         restored.carryover.hold_turn_until(turn.ends_at().map(|it| clock.now().uptime_at(it)));
-        let (settings, newest_version) = (validator_settings(config), hooks.newest_version);
-        let mut machines =
-            Machines { settings, wrap: hooks.machine, newest_version, signer: Contact::Unheard };
+        let (settings, newest) = (validator_settings(config), hooks.newest_version);
+        let (wrap, signer) = (hooks.machine, Contact::Unheard);
+        let mut machines = Machines { settings, wrap, newest_version: newest, signer };
         let memory = memory.for_epoch(&seat.epochs, guests, restored.executed_timestamp);
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
@@ -93,9 +93,9 @@ impl Node {
         let roster = rosters.make(&seat, &[], &memory.sizes);
         let links = threads::connect(roster, &config.peers, ports.peers, decoder)?;
         let parts = Arc::new(Parts {
-            admission: AdmissionDriver::new(&memory, &clock, &queries, &mailboxes, &metrics),
+            admission: AdmissionDriver::new(&memory, &queries, &mailboxes, &metrics, newest),
             identity,
-            newest_version,
+            newest_version: newest,
             seat: RwLock::new(seat),
             rosters,
             roster: Mutex::new(None),

@@ -41,7 +41,7 @@ impl Progress {
 pub(crate) struct Queries {
     pub(crate) reader: Reader,
     pub(crate) progress: watch::Receiver<Progress>,
-    clock: Arc<Clock>,
+    pub(crate) clock: Arc<Clock>,
     runtime: Handle,
 }
 

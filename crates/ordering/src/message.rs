@@ -58,7 +58,7 @@ pub enum Message {
     /// "I sit out this round, and may not sign a timeout to say so" (S8). Binds the sender to
     /// nothing, and only asks that the round be closed (L8).
     Abstention(Round),
-    /// The sender takes this many microseconds to vouch for a batch (L11). From version 4.
+    /// The sender takes this many microseconds to vouch for a batch (L11).
     Delay(u32),
 }
 

@@ -96,8 +96,6 @@ pub(crate) struct Peers {
     excess_delay: Duration,
     /// At most how far any live peer's clock is behind ours, as of the last ping.
     slowest_clock_lag: Option<Duration>,
-    /// Members of version 3 may not know the message.
-    tells_delay: bool,
     quorum: usize,
     one_honest: usize,
     interval: Duration,
@@ -125,7 +123,6 @@ impl Peers {
             own_delay: None,
             excess_delay: Duration::ZERO,
             slowest_clock_lag: None,
-            tells_delay: committee.configuration().rules().delay_reports,
             one_honest: committee.one_honest(),
             quorum: committee.quorum(),
             interval: Duration::from_millis(10 * committee.size().max(100) as u64),
@@ -155,7 +152,7 @@ impl Peers {
             }
             self.pings.push_back(now);
             out.send(Recipients::All, Message::Ping(now.ledger));
-            self.own_delay = self.delays.take(self.one_honest).filter(|_| self.tells_delay);
+            self.own_delay = self.delays.take(self.one_honest);
             let both = self.own_delay.zip(self.peers_delay(now.uptime));
             self.excess_delay =
                 both.map_or(Duration::ZERO, |(own, theirs)| own.saturating_sub(2 * theirs));

@@ -54,16 +54,6 @@ impl AddedParameter {
         }
     }
 
-    /// The first protocol version whose validators can read it.
-    pub(crate) fn first_version(self) -> u32 {
-        match self {
-            Self::CutBytes | Self::CutIntervalMs | Self::CutWeight => 2,
-            Self::MaxSettings => 3,
-            Self::MaxHolds => 4,
-            Self::CodeAfterMs => 5,
-        }
-    }
-
     /// Its value unless it is set. This is part of the protocol, and can never change.
     pub fn default_value(self) -> u64 {
         if self == Self::MaxHolds { 100_000 } else { *self.workable().end() }

@@ -20,7 +20,7 @@ const CLAIM_MARGIN: Duration = Duration::from_secs(30);
 
 impl Timestamp {
     /// The latest deadline up to this time with which a payment claims its reference for its first
-    /// `payers` signers. With 0 it names none, as in version 2.
+    /// `payers` signers. With 0 it names none.
     pub fn claiming(self, payers: usize) -> Self {
         let (fraction, sign) =
             (self.0 % SECOND_MICROSECONDS, CLAIMING_MICROSECONDS + payers as u64);

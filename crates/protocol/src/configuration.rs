@@ -87,7 +87,7 @@ impl Configuration {
         self.parameters.check()?;
         let (members, currencies) = (self.validators.iter(), self.currencies.iter());
         let ed25519_keys = members.clone().flat_map(|it| [it.link_key.0, it.governance_key.0]);
-        let broken_rule = if self.version < FIRST_VERSION {
+        let broken_rule = if !self.has_reached(FIRST_VERSION) {
             format!("the version must be at least {FIRST_VERSION}")
         } else if self.codes_history() && !self.rules().coding {
             "code_after_ms needs protocol version 5".into()

@@ -10,8 +10,8 @@ use borsh::BorshDeserialize;
 use serde::{Deserialize, Deserializer, de};
 
 use crate::{
-    Amendment, Approved, BlockResults, Change, Configuration, Digest, Epoch, GenesisError,
-    Governance, GovernanceEntry, KeyChange, LinkKey, Member, NetworkId, Parameters,
+    Amendment, Approved, BlockResults, Change, Configuration, Digest, Epoch, Epochs, GenesisError,
+    Governance, GovernanceEntry, Height, KeyChange, LinkKey, Member, NetworkId, Parameters,
     PendingAmendment, PendingKeyChange, PublicKey, Timestamp, codec,
 };
 
@@ -49,6 +49,15 @@ impl Configuration {
             self.parameters.check_fixed_ranges().map_err(GenesisError::Invalid)?;
         }
         self.check()
+    }
+}
+
+impl Epochs {
+    /// The last block of the early epochs, if the network had any and they have ended.
+    pub fn early_end(&self) -> Option<Height> {
+        let mut handovers = self.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+        let end = handovers.find(|it| !it.configuration.is_early())?.last.height;
+        self.first().configuration().is_early().then_some(end)
     }
 }
 

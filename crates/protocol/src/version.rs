@@ -3,7 +3,7 @@
 //! A version that a release has run is frozen: its history must give the same results for ever. So a
 //! new rule gets a field here, which is true from the newest version on.
 
-use crate::Configuration;
+use crate::{AddedParameter, Configuration};
 
 /// The oldest protocol version. This build verifies its proofs and replays its history.
 pub const FIRST_VERSION: u32 = 1;
@@ -19,14 +19,8 @@ pub struct Rules {
     pub claims: bool,
     /// This build votes. Otherwise only an earlier release does.
     pub live: bool,
-    /// A claim can name its payers. Otherwise such a payment is one like any other.
-    pub named_payers: bool,
     /// There are holds and policies.
     pub holds: bool,
-    /// Validators tell each other their delays.
-    pub delay_reports: bool,
-    /// Validators serve history to a peer in several lanes.
-    pub history_lanes: bool,
     /// There is a second room, for large holds (E25).
     pub large_holds: bool,
     /// A payment may have a group key (E32), and a settlement can claim.
@@ -57,15 +51,12 @@ impl Rules {
     /// The rules of this version.
     pub const fn of(version: u32) -> Self {
         Self {
+            // No release has run version 2. One raises a network to 3 or 4 if its members ask for that.
             seals: version >= 2,
             claims: version >= 2,
-
             live: version >= 3,
-            named_payers: version >= 3,
 
             holds: version >= 4,
-            delay_reports: version >= 4,
-            history_lanes: version >= 4,
 
             large_holds: version >= 5,
             group_keys: version >= 5,
@@ -85,15 +76,42 @@ impl Rules {
     }
 }
 
+impl AddedParameter {
+    /// The first protocol version whose validators can read it.
+    pub(crate) fn first_version(self) -> u32 {
+        match self {
+            Self::CutBytes | Self::CutIntervalMs | Self::CutWeight => 2,
+            Self::MaxSettings => 3,
+            Self::MaxHolds => 4,
+            Self::CodeAfterMs => 5,
+        }
+    }
+}
+
 impl Configuration {
     /// The rules of its version.
     pub fn rules(&self) -> Rules {
         Rules::of(self.version)
     }
 
+    /// Whether its version is this one, or a later one.
+    pub(crate) fn has_reached(&self, version: u32) -> bool {
+        self.version >= version
+    }
+
+    /// Whether this build knows no later version.
+    pub fn is_newest(&self) -> bool {
+        self.has_reached(NEWEST_VERSION)
+    }
+
     /// Whether a build that supports versions up to `newest` knows its rules.
     pub fn is_supported_by(&self, newest: u32) -> bool {
         self.version <= newest
+    }
+
+    /// Whether such a build takes no payments in it. It takes them in its two newest versions (G18).
+    pub fn only_upgrades_with(&self, newest: u32) -> bool {
+        self.version < newest.saturating_sub(1)
     }
 
     /// Whether only an earlier release votes in its epoch.

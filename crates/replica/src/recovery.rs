@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewater_history::{Caching, Checkpoint, History, Place};
 use tidewater_ledger::Ledger;
-use tidewater_protocol::{Commit, Committee, CutNumber, Epoch, Epochs, Height, Verified};
+use tidewater_protocol::{Commit, Committee, CutNumber, Epochs, Height, Verified};
 use tidewater_storage::{Error, Store, Uncommitted};
 use tidewater_validator::Restored;
 
@@ -212,11 +212,9 @@ fn remake_lost_state(
 /// The end of the early epochs, if they have been cut and the validator would execute them again. A
 /// start does that instead, since only it can make a second attempt.
 fn early_blocks_in_the_log(shared: &Shared, epochs: &Epochs) -> Option<Height> {
-    let mut handovers = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
-    let end = handovers.find(|it| !it.configuration.is_early())?.last.height;
+    let end = epochs.early_end()?;
     let executed = shared.executed_height();
-    let is_due = epochs.first().configuration().is_early()
-        && (executed.next()..=shared.history.table().newest()?.last_height).contains(&end)
+    let is_due = (executed.next()..=shared.history.table().newest()?.last_height).contains(&end)
         && shared.store.holds_block(executed.next());
     is_due.then_some(end)
 }

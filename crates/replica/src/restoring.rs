@@ -30,6 +30,7 @@ pub(crate) fn restore(
         executed_timestamp: head.timestamp,
         handover: handover.map(Box::new),
         last_blocks: lasts.map(|last| (last.height, last.block)).collect(),
+        early_end: epochs.early_end().unwrap_or_default(),
         newest_cut: shared.newest_seal(),
         sealed: store.newest_seal().map(Verified::assume),
         commits: Vec::from_iter(checkpoints_commit),

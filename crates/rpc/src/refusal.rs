@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::TransferError;
+use tidewater_protocol::{NEWEST_VERSION, TransferError};
 
 /// One validator's "not taken". It is never final: the validator may lie, and
 /// another may have taken the same transfer. With [`Reason::Behind`], so may this one.
@@ -92,6 +92,10 @@ pub enum Reason {
     WouldBeRejected,
     #[error("another order has ended its hold, or that was never placed")]
     NoHold,
+    #[error(
+        "upgrading: in this network's protocol version, this release takes only the amendment that raises it. Its members must run `tidewater governance draft --raise-version {NEWEST_VERSION}`, with no other change than parameters"
+    )]
+    Upgrading,
 }
 
 impl Reason {

@@ -21,7 +21,6 @@ use crate::{Error, OldFolder};
 /// The secret keys of a network's members, of any epoch.
 pub(crate) struct Keys<'a> {
     pub validators: Vec<ValidatorKeys>,
-    pub signers: Vec<tidewater_signer::Keys>,
     pub governance: &'a [WalletKey],
 }
 
@@ -125,8 +124,7 @@ impl Keys<'_> {
     ) -> Result<Certified<S>, Error> {
         let mut tally = Tally::new(statement);
         for (index, keys) in self.members(committee) {
-            let entrusted = || self.signers.iter().find_map(|it| it.voting_key(keys.link_key()));
-            let Some(key) = keys.voting_key().or_else(entrusted) else { continue };
+            let Some(key) = keys.voting_key() else { continue };
             tally.add(key.into_signer(index).share(committee, tally.statement()));
         }
         let certified = tally.sum(committee).filter(|_| tally.is_full(committee));

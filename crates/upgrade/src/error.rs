@@ -24,11 +24,11 @@ pub enum Error {
     Full,
 
     #[error(
-        "{} is in format {format}, which cannot be upgraded. Nothing has been changed. It was \
-         written by a build such as commit {build}, which still reads it",
+        "{} is in format {format}, which no release has written, and cannot be upgraded. Nothing has \
+         been changed. Use the build that wrote it",
         path.display()
     )]
-    TooOld { path: PathBuf, format: u32, build: &'static str },
+    Unreleased { path: PathBuf, format: u32 },
 
     #[error("{} belongs to another user, who could not use the new files; run this as that user", .0.display())]
     OtherUser(PathBuf),

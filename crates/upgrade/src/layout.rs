@@ -13,12 +13,13 @@ use crate::error::{Error, In};
 
 const IDENTITY: &str = "identity";
 pub(crate) const NEW: &str = "upgrade";
+const OLD: &str = OldFolder::ASIDE;
 const INDEX: &str = "upgrade-index";
 /// Holds an ending of the log that counts for nothing until it is renamed to [`NEW`].
 const TRIAL: &str = "upgrade-trial";
 
-/// A data folder whose identity is of an old format, and the name of the folder for its old files.
-pub(crate) struct Layout<'a>(&'a Path, &'static str);
+/// A data folder whose identity is of an old format.
+pub(crate) struct Layout<'a>(&'a Path);
 
 impl<'a> Layout<'a> {
     /// Refuses root in another user's folder, since the validator could not use what root made.
@@ -27,7 +28,7 @@ impl<'a> Layout<'a> {
         let identity = data.join(IDENTITY);
         let is_anothers = identity.metadata().in_file(&identity)?.uid() != 0;
         let is_refused = is_anothers && rustix::process::geteuid().is_root();
-        if is_refused { Err(Error::OtherUser(data.into())) } else { Ok(Self(data, folder.aside())) }
+        if is_refused { Err(Error::OtherUser(data.into())) } else { Ok(Self(data)) }
     }
 
     pub fn new_folder(&self) -> PathBuf {
@@ -51,12 +52,12 @@ impl<'a> Layout<'a> {
     }
 
     pub fn is_switching(&self) -> bool {
-        self.leaving().exists() || self.0.join(self.1).exists()
+        self.leaving().exists() || self.0.join(OLD).exists()
     }
 
     /// Holds some of the old files, and is renamed once it holds all.
     fn leaving(&self) -> PathBuf {
-        self.0.join(format!("{}-partly", self.1))
+        self.0.join(format!("{OLD}-partly"))
     }
 
     /// Moves the old files aside and the new ones up. The caller holds the folder's lock.
@@ -67,7 +68,7 @@ impl<'a> Layout<'a> {
 
     /// Which step is next follows from the names alone. Returns whether any is left.
     fn switch_one_step(&self) -> Result<bool, Error> {
-        let [new, leaving, old] = [self.new_folder(), self.leaving(), self.0.join(self.1)];
+        let [new, leaving, old] = [self.new_folder(), self.leaving(), self.0.join(OLD)];
         if !new.join(IDENTITY).exists() {
             return Err(Error::Mixed(self.0.into()));
         }
@@ -124,8 +125,6 @@ fn remove_folder(path: &Path) -> Result<(), Error> {
 mod tests {
     use super::*;
 
-    const OLD: &str = "before-upgrade";
-
     #[test]
     fn until_the_last_step_of_a_switch_the_folder_counts_as_old_and_no_file_is_lost() {
         let folder = tempfile::tempdir().unwrap();
@@ -141,7 +140,7 @@ mod tests {
 
         let read =
             |place: &str, name: &str| fs::read_to_string(data.join(place).join(name)).unwrap();
-        while Layout(data, OLD).switch_one_step().unwrap() {
+        while Layout(data).switch_one_step().unwrap() {
             assert_eq!(read("", IDENTITY), "old");
         }
         for name in names {

@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use tidewater_node::{NodeConfig, SignerConfig, Stopped};
+use tidewater_node::{NodeConfig, Stopped};
 use tidewater_protocol::{Rules, Timestamp, WalletKey};
 use tidewater_storage::Folder;
 
 use crate::ending::Keys;
-use crate::error::In;
 use crate::layout::Layout;
 use crate::member::{Member, has_ended};
 use crate::replay::Replay;
@@ -22,14 +21,10 @@ pub fn end_old_protocol(
     progress: &mut dyn FnMut(Progress),
 ) -> Result<(), Error> {
     let (mut members, mut locks) = (Vec::new(), Vec::new());
-    let mut keys =
-        Keys { validators: Vec::new(), signers: Vec::new(), governance: governance_keys };
+    let mut keys = Keys { validators: Vec::new(), governance: governance_keys };
     for config in configs {
         let (node, lock) = (Stopped::read(config)?, Folder::open(&config.data)?);
         keys.validators.extend(node.keys());
-        if let Some(SignerConfig::Folder(folder)) = &config.signer {
-            keys.signers.push(tidewater_signer::Keys::read(folder).in_file(folder)?);
-        }
         match Member::open(config)? {
             Some(member) if is_past_return(&member)? => return Ok(()),
             Some(member) => {

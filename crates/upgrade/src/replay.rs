@@ -48,8 +48,6 @@ pub(crate) struct Replay<'a> {
     progress: &'a mut dyn FnMut(Progress),
     writes: Vec<Write>,
     size_bytes: usize,
-    /// A group is written once it has this size.
-    pub group_bytes: usize,
     due: Vec<Due>,
     /// What follows the last executed block, if that ends its epoch.
     handover: Option<Box<Handover>>,
@@ -70,18 +68,8 @@ impl<'a> Replay<'a> {
         let (handover, epochs) = (replica.restored.handover.take(), log.epochs().clone());
         let (writes, size_bytes, due) = Default::default();
         let archiver = archiver.map(|archiver| (archiver, Instant::now()));
-        let group_bytes = GROUP_BYTES;
-        let mut replay = Self {
-            replica,
-            archiver,
-            log,
-            progress,
-            writes,
-            size_bytes,
-            group_bytes,
-            due,
-            handover,
-        };
+        let mut replay =
+            Self { replica, archiver, log, progress, writes, size_bytes, due, handover };
         replay.enter(&epochs).map(|()| replay)
     }
 
@@ -175,7 +163,7 @@ impl<'a> Replay<'a> {
     }
 
     fn flush_if_full(&mut self) -> Result<(), Error> {
-        let is_full = self.size_bytes >= self.group_bytes || self.writes.len() >= GROUP_WRITES;
+        let is_full = self.size_bytes >= GROUP_BYTES || self.writes.len() >= GROUP_WRITES;
         if is_full { self.flush() } else { Ok(()) }
     }
 

@@ -16,11 +16,8 @@ use crate::replay::Replay;
 use crate::{Error, OldLog};
 
 fn unpack() -> (TempDir, NodeConfig) {
-    unpack_member("0ee91255-halted", 0)
-}
-
-fn unpack_member(sample: &str, member: usize) -> (TempDir, NodeConfig) {
-    let sample = &format!("{}/../../samples/old/{sample}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let sample =
+        &format!("{}/../../samples/old/0ee91255-halted.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let (folder, mut tar) = (tempfile::tempdir().unwrap(), Command::new("tar"));
     assert!(
         tar.args(["--no-same-owner", "-xf", sample])
@@ -29,7 +26,7 @@ fn unpack_member(sample: &str, member: usize) -> (TempDir, NodeConfig) {
             .unwrap()
             .success()
     );
-    let settings = folder.path().join(format!("localnet/validator-{member}/node.toml"));
+    let settings = folder.path().join("localnet/validator-0/node.toml");
     (folder, NodeConfig::read(&settings).unwrap())
 }
 
@@ -80,41 +77,6 @@ fn a_full_disk_is_reported_and_the_next_run_ends_with_the_same_seal() {
         assert_eq!(convert(&disk).unwrap(), seal);
     }
     assert!(refusals > 10);
-}
-
-/// Its open epoch has five cuts. Without its write log, no commit's proof is near them, as in a long history.
-#[test]
-fn old_chunks_of_the_open_epoch_convert_and_a_run_carries_on_from_any_of_their_cuts() {
-    let (folder, config) = unpack_member("a697ce8b-halted", 3);
-    (3..=6).for_each(|it| fs::remove_file(config.data.join(format!("segment-{it:010}"))).unwrap());
-    let member = Member::open(&config).unwrap().unwrap();
-    let (files, founders) = ([member.old_files().unwrap()], member.node.founders().clone());
-    let mut log = OldLog::open(&files, founders, &folder.path().join("index"), &mut drop).unwrap();
-    let mut convert = |disk: &MemoryDisk, group_bytes| -> Result<_, Error> {
-        let (open, progress) = (|| member.node.open_replica(Arc::new(disk.clone())), &mut drop);
-        let mut replay = Replay::new(open()?.0, None, &mut log, progress)?;
-        let from = replay.head().height;
-        replay.group_bytes = group_bytes;
-        replay.run()?;
-        assert_eq!(replay.gap(), None);
-        drop(replay);
-        Ok((from, open()?.0.restored.newest_cut))
-    };
-    let (_, seal) = convert(&MemoryDisk::new(0), usize::MAX).unwrap();
-    let mut starts = std::collections::BTreeSet::new();
-    for operations in (0..).step_by(7) {
-        let disk = MemoryDisk::new(operations);
-        disk.fail_after(Some(operations));
-        let has_finished = convert(&disk, 1).is_ok();
-        disk.power_loss(operations);
-        let (from, found) = convert(&disk, 1).unwrap();
-        assert_eq!(found, seal, "after {operations} operations");
-        starts.insert(from);
-        if has_finished {
-            break;
-        }
-    }
-    assert_eq!(starts.len() as u64, seal.unwrap().cut.0 + 2, "genesis, and each cut");
 }
 
 #[test]

@@ -322,6 +322,9 @@ pub struct Restored {
     pub handover: Option<Box<Handover>>,
     /// The last block of each ended epoch, as the handovers name it.
     pub last_blocks: Vec<(Height, BlockDigest)>,
+    /// The last block of the early epochs, or 0. Releases have made different checkpoints of such
+    /// blocks, so none is taken from peers to be executed. The validator joins past them (E14).
+    pub early_end: Height,
     /// The consecutive blocks of ended epochs that follow the executed one.
     pub ended: Vec<Arc<Block>>,
     /// Consecutive commits up to the newest, if that is of this epoch. They reach back to the

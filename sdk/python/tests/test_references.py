@@ -2,15 +2,13 @@
 
 import json
 import os
-import re
 import shutil
 import signal
-import sqlite3
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from dataclasses import replace
 from datetime import UTC, datetime
 from types import SimpleNamespace
@@ -21,7 +19,7 @@ from conftest import BINARY, Localnet, claim_ports
 from expected_failure import expect_failure
 from payers import PROVIDER, Payer, for_each_sdk
 
-from tidewater import Genesis, Outbox, Transfer, Wallet, reference
+from tidewater import Genesis, Outbox, Transfer, reference
 from tidewater.transfer import claiming
 
 TOO_MUCH = 150_000_000
@@ -100,167 +98,15 @@ def test_a_rejection_outlasts_its_outbox(localnet):
     for_each_sdk(localnet, case)
 
 
-@pytest.fixture
-def start_in_version_5(start, tmp_path):
-    with start():
-        genesis = json.loads((tmp_path / "localnet/genesis.json").read_text())
-    (tmp_path / "localnet/genesis.json").write_text(json.dumps(genesis | {"version": 5}))
-    for name in "data", "archive":
-        shutil.rmtree(tmp_path / "localnet/validator-0" / name)
-    return start
-
-
-@pytest.fixture
-def version_5(start_in_version_5):
-    with start_in_version_5() as localnet:
-        yield localnet
-
-
-def test_a_rejection_that_an_earlier_release_called_final_outlasts_its_outbox(version_5):
-    payer = Payer(version_5, "command", "alice")
-    early = file_early(payer, "R", TOO_MUCH, 50).signed_by(payer.wallet)
-    assert not version_5.client().submit(early).applied
-    fund(version_5, payer.key)
-    payer.lose_outbox()
+def test_a_rejection_that_an_earlier_release_called_final_outlasts_its_outbox(localnet):
+    payer = Payer(localnet, "command", "alice")
+    # The ledger keeps the rejection of a plain transfer no more than it kept any in version 5.
+    early = localnet.client().order(payer.wallet, payer.to, "USD", TOO_MUCH)
+    early = replace(early, reference=reference("R")).signed_by(payer.wallet)
+    assert not localnet.client().submit(early).applied
+    fund(localnet, payer.key)
     with expect_failure("known-9", "it is paid"):
         assert payer.pay("R", TOO_MUCH) != "applied", "it is paid"
-
-
-def test_send_and_pay_file_heed_each_others_early_rejections(version_5):
-    payer = Payer(version_5, "command", "alice")
-    # A cent is too little to open an account.
-    payer.to = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
-
-    def pay_file(name):
-        (version_5.folder / "pay.csv").write_text(f"to,amount,reference\n{payer.to},0.01,{name}\n")
-        words = f"pay-file pay.csv --from {payer.key} --outbox command --results out.csv"
-        return subprocess.run([BINARY, *words.split()], cwd=version_5.folder).returncode
-
-    early = file_early(payer, "SENT", 1, 50).signed_by(payer.wallet)
-    assert not version_5.client().submit(early).applied
-    assert pay_file("ROW") == 5
-    with closing(sqlite3.connect(next(payer.folder.glob("*.db")))) as database, database:
-        database.execute("UPDATE orders SET format = NULL")
-    fund(version_5, payer.to)
-    assert (pay_file("SENT"), payer.pay("ROW", 1)) == (3, "rejected")
-    assert (pay_file("ANEW"), payer.pay("AGAIN", 1)) == (0, "applied")
-
-
-def test_a_rejection_that_version_5_cannot_keep_is_not_called_final(version_5):
-    localnet = version_5
-
-    def case(payer):
-        early = file_early(payer, "EARLY", TOO_MUCH, 50).signed_by(payer.wallet)
-        assert not localnet.client().submit(early).applied
-        assert payer.pay("R", TOO_MUCH) == "refused"
-        fund(localnet, payer.key, "4000000")
-        assert [payer.pay("R", TOO_MUCH), payer.pay("EARLY", TOO_MUCH)] == ["applied", "rejected"]
-        assert [payer.paid("R"), payer.paid("EARLY")] == [1, 0]
-
-    for_each_sdk(localnet, case)
-
-
-def amend(localnet, name, *changes):
-    key = "localnet/validator-0/governance.key"
-    localnet.run("governance", "draft", *changes, "--out", name)
-    localnet.run("governance", "sign", name, "--key", key, "--out", f"{name}.0")
-    localnet.run("governance", "submit", name, f"{name}.0")
-    localnet.run("governance", "wait", name)
-
-
-def test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections(version_5):
-    def pay_file(name, amount):
-        (version_5.folder / "pay.csv").write_text(f"to,amount,reference\n{new},{amount},{name}\n")
-        words = f"pay-file pay.csv --from {PROVIDER} --currency MXN --outbox file --results out.csv"
-        return subprocess.run([BINARY, *words.split()], cwd=version_5.folder).returncode
-
-    def before(payer):
-        early = file_early(payer, "R", TOO_MUCH, 50).signed_by(payer.wallet)
-        assert not version_5.client().submit(early).applied
-
-    def after(payer):
-        fund(version_5, payer.key)
-        send = f"send --from {payer.key} --to {payer.to} --amount 5 --reference NEXT"
-        version_5.run(*send.split(), "--outbox", payer.sdk)
-        for _ in range(2):
-            assert payer.pay("R", TOO_MUCH) == "rejected"
-            payer.lose_outbox()
-
-    for_each_sdk(version_5, before)
-    new = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
-    assert pay_file("ROW", "0.01") == 5
-    with closing(sqlite3.connect(next(version_5.folder.glob("file/*.db")))) as database, database:
-        database.execute("UPDATE orders SET format = NULL")
-    amend(version_5, "raise", "--raise-version", "6")
-    for_each_sdk(version_5, after)
-    assert pay_file("NEXT", "500") == 0
-    assert pay_file("ROW", "0.01") == 3
-    assert "below_reserve" in (version_5.folder / "out.csv").read_text()
-    shutil.rmtree(version_5.folder / "file")
-    assert pay_file("ROW", "0.01") == 3
-
-
-def test_in_version_5_the_command_removes_a_policy_only_once_no_order_can_repeat(version_5):
-    amend(version_5, "sooner", "--set", "max_deadline_ahead_ms=15000")
-    alice = "localnet/wallets/alice.key"
-    version_5.run("wallet", "new", "other.key", "--for", alice)
-    version_5.run(*f"wallet policy --key {alice} --keys {alice} other.key --threshold 1".split())
-    client, signers = (
-        version_5.client(),
-        [Wallet.load(version_5.folder / it) for it in (alice, "other.key")],
-    )
-    orders = [client.order(it, version_5.wallet("maria").address, "USD", 500) for it in signers]
-    twin, first = (
-        replace(order, reference=reference("R")).signed_by(key)
-        for order, key in zip(orders, signers, strict=True)
-    )
-    assert client.submit(first).applied
-    version_5.run(*f"wallet policy --key {alice} --with other.key --remove".split())
-    assert exit_code(version_5, f"submit {twin}") != 0
-    assert client.settings(signers[0].address, "USD").policy is None
-
-
-def test_an_issuer_is_told_why_it_can_make_no_veto(version_5):
-    payer = Payer(version_5, "command", "issuer")
-    payer.to = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
-    early = file_early(payer, "R", 1, 50).signed_by(payer.wallet)
-    assert not version_5.client().submit(early).applied
-    amend(version_5, "raise", "--raise-version", "6")
-    words = f"send --from {ISSUER} --to {payer.to} --amount 5 --reference NEXT --outbox command"
-    ended = subprocess.run([BINARY, *words.split()], cwd=version_5.folder, capture_output=True)
-    assert (ended.returncode, b"which it does not issue" in ended.stderr) == (0, True), ended.stderr
-
-
-def test_no_veto_is_made_of_what_has_been_paid_in_another_way(version_5):
-    def vetoes():
-        records = version_5.run("--json", "log").splitlines()
-        # A try in a currency without an account is not kept.
-        kept = [it for it in records if "insufficient_funds" in it]
-        return sum(b"rejected before version 6".hex() in it for it in kept)
-
-    alice, bob = (Payer(version_5, "command", it) for it in ("alice", "bob"))
-    new = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
-    rows = "".join(f"{new},0.01,{it}\n" for it in ("BOBS", "OLD", "UNPAID"))
-    (version_5.folder / "pay.csv").write_text(f"to,amount,reference\n{rows}")
-    words = f"pay-file pay.csv --from {alice.key} --outbox file --results out.csv"
-    assert subprocess.run([BINARY, *words.split()], cwd=version_5.folder).returncode == 5
-    path = next(version_5.folder.glob("file/*.db"))
-    with closing(sqlite3.connect(path)) as database, database:
-        database.execute("UPDATE orders SET format = NULL")
-    version_5.client().submit(file_early(alice, "OLD", TOO_MUCH, 50).signed_by(alice.wallet))
-    assert [bob.pay("BOBS", outbox="his"), alice.pay("OLD", outbox="hers")] == ["applied"] * 2
-    amend(version_5, "raise", "--raise-version", "6")
-    assert (alice.pay("NEXT", horizon_s=0), vetoes()) == ("applied", 0)
-
-    words = f"connect --api-token {'t' * 40} --listen 127.0.0.1:0 --database sqlite:{path}"
-    command = [BINARY, *words.split(), "--key", alice.key, "--key", bob.key]
-    with subprocess.Popen(command, cwd=version_5.folder) as connector:
-        began = time.monotonic()
-        while not vetoes() and time.monotonic() - began < 120 and connector.poll() is None:
-            time.sleep(0.5)
-        time.sleep(2)
-        connector.terminate()
-    assert vetoes() == 1
 
 
 def test_a_connector_counts_one_wallets_payment_before_anothers_veto(localnet):
@@ -281,23 +127,6 @@ def test_a_connector_counts_one_wallets_payment_before_anothers_veto(localnet):
         finally:
             connector.terminate()
     assert [it.json()["status"] for it in answers] == ["applied"] * 2
-
-
-def test_rejections_are_kept_from_the_handover_to_version_6_on(version_5):
-    def expect(answer):
-        def case(payer):
-            assert payer.pay("R", TOO_MUCH) == answer
-            payer.lose_outbox()
-
-        for_each_sdk(version_5, case)
-
-    expect("refused")
-    amend(version_5, "raise", "--raise-version", "6")
-    expect("rejected")
-    # This one ends the cut, so the rejections are read from a chunk.
-    amend(version_5, "later", "--set", "max_deadline_ahead_ms=61000")
-    for_each_sdk(version_5, lambda payer: fund(version_5, payer.key))
-    expect("rejected")
 
 
 def test_a_settlement_of_ones_own_money_finds_its_reference_without_the_outbox(localnet):
@@ -624,24 +453,6 @@ def test_an_outbox_that_runs_through_a_loss_does_not_count_the_undone_receipts(s
         assert again.applied and again.timestamp_us > paid.timestamp_us
 
 
-def test_a_veto_that_a_loss_has_undone_is_made_again(start_in_version_5):
-    with start_in_version_5() as localnet:
-        payer = Payer(localnet, "command", "alice")
-        early = file_early(payer, "R", TOO_MUCH, 50).signed_by(payer.wallet)
-        assert not localnet.client().submit(early).applied
-        fund(localnet, payer.key)
-        amend(localnet, "raise", "--raise-version", "6")
-    with start_in_version_5() as localnet:
-        handover = re.search("handover.*?([0-9a-f]{64})", localnet.run("governance", "status"))[1]
-        assert payer.pay("LOST") == "applied"
-        os.kill(localnet.processes[0], signal.SIGKILL)
-    accept_loss(localnet, handover)
-    with start_in_version_5():
-        assert payer.pay("NEXT") == "applied"
-        payer.lose_outbox()
-        assert payer.pay("R", TOO_MUCH) == "rejected"
-
-
 def height_of(localnet):
     return localnet.client().balance(localnet.wallet("bob").address, "USD").height
 
@@ -669,13 +480,6 @@ def test_no_date_saves_a_proof_that_a_loss_has_undone(start):
             localnet.run("status")
 
     assert verify_an_undone_proof(start, wait) == 1
-
-
-def test_nor_if_an_amendment_has_ended_that_epoch(start_in_version_5):
-    def raise_version(localnet):
-        amend(localnet, "raise", "--raise-version", "6")
-
-    assert verify_an_undone_proof(start_in_version_5, raise_version) == 1
 
 
 def test_a_reading_that_was_ahead_of_our_clock_ages(localnet, monkeypatch):

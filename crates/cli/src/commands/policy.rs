@@ -6,7 +6,7 @@ use tidewater_protocol::{DailyLimit, Policy, Setting};
 
 use super::terms;
 use super::wallet::Signing;
-use crate::output::{self, Ending, Output};
+use crate::output::{Ending, Output};
 use crate::wallet_file::{self, NamedKey};
 
 #[derive(Args)]
@@ -31,7 +31,7 @@ pub struct SetPolicy {
 impl SetPolicy {
     pub async fn run(mut self, output: Output) -> anyhow::Result<Ending> {
         let Some(threshold) = self.threshold else {
-            return self.remove(output).await;
+            return self.owner.change(Setting::Policy(None), None, output).await;
         };
         let client = self.owner.approvers.connection.client().await?;
         let mut daily_limits = Vec::new();
@@ -58,46 +58,5 @@ impl SetPolicy {
             "{threshold} of the new keys must sign: give their key files, or use --out"
         );
         self.owner.change(Setting::Policy(Some(policy)), None, output).await
-    }
-
-    /// Before protocol version 6, E31 ends with the policy, and this key's order could repeat what others have
-    /// just paid. So the key first gets a policy of its own, until every such order has expired.
-    async fn remove(mut self, output: Output) -> anyhow::Result<Ending> {
-        let (client, owner) = self.owner.open().await?;
-        let Signing { currency, approvers, .. } = &mut self.owner;
-        let settings = client.confirmed_settings(owner.wallet, *currency).await?;
-        let committee = client.network().committee();
-        if let Some(policy) = &settings.statement.policy
-            && !committee.configuration().rules().lasting_guards
-        {
-            let keys = vec![owner.key.id()];
-            if policy.keys != keys {
-                ensure!(
-                    approvers.out.is_none(),
-                    "before protocol version 6, pass on `--keys {} --threshold 1` instead; that key \
-                     can then remove the policy alone",
-                    owner.key.id()
-                );
-                let own =
-                    Setting::Policy(Some(Policy { keys, threshold: 1, daily_limits: Vec::new() }));
-                let order = client.change(owner.signatory(), *currency, own).await?;
-                let order = approvers.list(order, owner.signatory());
-                let signers = approvers.keys(&order, &[&owner.key])?;
-                let (genesis, sign) =
-                    (approvers.connection.genesis(), |it: &_| terms::sign(it, &signers));
-                let verdict = terms::settle(&client, genesis, None, &order, sign).await?;
-                if verdict.ending() != Ending::Success {
-                    return approvers.keep.conclude(verdict, &client, output);
-                }
-            }
-            approvers.with.clear();
-            let wait = committee.parameters().claim_lifetime();
-            output::note(format_args!(
-                "The policy has only this key now. Waiting {} s, until earlier orders have expired.\n",
-                wait.as_secs()
-            ));
-            tokio::time::sleep(wait).await;
-        }
-        self.owner.change(Setting::Policy(None), None, output).await
     }
 }

@@ -120,9 +120,9 @@ impl Upgrade {
         } else {
             client.governance().await?.into()
         };
-        let raises = governance
-            .pending_amendment()
-            .filter(|it| it.next.rules().live && it.next.is_supported_by(NEWEST_VERSION));
+        let raises = governance.pending_amendment().filter(|it| {
+            it.next.is_supported_by(NEWEST_VERSION) && !it.next.only_upgrades_with(NEWEST_VERSION)
+        });
         let pending = raises.context(
             "this validator has not seen an amendment to version 7; pass one, and let it catch up",
         )?;

@@ -2,7 +2,8 @@
 
 use anyhow::Context;
 use clap::Args;
-use tidewater_protocol::{Epochs, Governance, Member, PendingAmendment, Timestamp};
+use tidewater_client::Reason;
+use tidewater_protocol::{Epochs, Governance, Member, NEWEST_VERSION, PendingAmendment, Timestamp};
 
 use super::list;
 use crate::connection::Connection;
@@ -24,6 +25,9 @@ impl Status {
         parts.extend(key_changes(&governance, client.now().await));
         if parts.len() == 1 {
             parts.push("Nothing is pending.".into());
+        }
+        if governance.configuration().only_upgrades_with(NEWEST_VERSION) {
+            parts.push(format!("{}.", Reason::Upgrading));
         }
         parts.extend(coded_history(&governance));
         output.show(&governance, parts.join("\n\n"))?;

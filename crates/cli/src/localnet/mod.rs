@@ -2,6 +2,7 @@
 
 mod folder;
 mod processes;
+mod raise;
 mod upgrade;
 
 use std::path::{Path, PathBuf};
@@ -81,7 +82,7 @@ impl Localnet {
                 let (process, status) = exit?;
                 bail!(process.exit_report(status));
             }
-            verdict = self.first_transfer(&client) => verdict?,
+            verdict = self.first_transfer(&client, output) => verdict?,
         };
         self.welcome(genesis, processes, &verdict, &client.network().committee(), output)?;
         loop {
@@ -95,7 +96,7 @@ impl Localnet {
     }
 
     /// It has a reference, so a later start finds its receipt and pays nothing.
-    async fn first_transfer(&self, client: &Client) -> anyhow::Result<Verdict> {
+    async fn first_transfer(&self, client: &Client, output: Output) -> anyhow::Result<Verdict> {
         // Each round takes the newest committee, since a founder that has left never gets ready.
         let are_all_ready = async || {
             for validator in client.validators() {
@@ -113,6 +114,12 @@ impl Localnet {
         };
         let started = tokio::time::timeout(START_TIMEOUT, all_ready).await;
         started.context("the validators did not get ready; see node.log in their folders")?;
+        let raised =
+            tokio::time::timeout(START_TIMEOUT, raise::run(&self.dir, client, output)).await;
+        raised
+            .context("the validators did not hand over; see node.log in their folders")
+            .flatten()
+            .context("cannot raise the protocol version")?;
 
         let read = |name| wallet_file::read(&wallet_path(&self.dir, name));
         let (alice, to) = (read("alice")?, read("bob")?.wallet);

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use tidewater_node::{Network, NodeConfig, set_up_signer};
-use tidewater_protocol::{Genesis, Rules, ValidatorIndex};
+use tidewater_protocol::{Genesis, Rules, ValidatorIndex, WalletKey};
 use tidewater_upgrade::{OldFolder, end_old_protocol, prepare_first_start};
 
 use crate::commands::upgrade::progress;
@@ -14,7 +14,7 @@ use crate::output::Output;
 use crate::{files, wallet_file};
 
 pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
-    // If it is too old, its genesis is not understood either, but its data names the build to use.
+    // If it is too old, its genesis is not understood either, but its data names the format.
     let first = Network::config_path(folder, ValidatorIndex(0));
     OldFolder::open(&first.with_file_name(NodeConfig::default().data))?;
     let genesis = files::read_json::<Genesis>(&Network::genesis_path(folder), "a genesis");
@@ -30,14 +30,13 @@ pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
         folder.display()
     );
     let old = configs.iter().map(|it| OldFolder::open(&it.data)).collect::<Result<Vec<_>, _>>()?;
-    let Some(aside) = old.iter().flatten().next().map(OldFolder::aside) else { return Ok(()) };
+    if old.iter().all(Option::is_none) {
+        return Ok(());
+    }
 
+    let aside = OldFolder::ASIDE;
     output.say(format!("Upgrading the network. Its old files are kept in data/{aside}.\n"))?;
-    let keys = paths.iter().map(|path| path.with_file_name(Network::GOVERNANCE_KEY_FILE));
-    let keys = keys
-        .filter(|path| path.exists())
-        .filter_map(|path| wallet_file::read_secret(&path).transpose());
-    let (keys, mut progress) = (keys.collect::<anyhow::Result<Vec<_>>>()?, progress(output));
+    let (keys, mut progress) = (governance_keys(folder)?, progress(output));
     end_old_protocol(&configs, &keys, SystemTime::now().into(), &mut progress)
         .context("cannot upgrade the network, whose old files are unchanged")?;
     for (path, config) in paths.iter().zip(configs) {
@@ -49,6 +48,14 @@ pub fn run(folder: &Path, output: Output) -> anyhow::Result<()> {
         prepare_first_start(&NodeConfig::read(path)?, &mut progress)?;
     }
     Ok(())
+}
+
+/// Those that lie in the members' folders, and not in an HSM.
+pub fn governance_keys(folder: &Path) -> anyhow::Result<Vec<WalletKey>> {
+    let settings = settings_of_members(folder)?;
+    let paths = settings.iter().map(|path| path.with_file_name(Network::GOVERNANCE_KEY_FILE));
+    let present = paths.filter(|path| path.exists());
+    present.filter_map(|path| wallet_file::read_secret(&path).transpose()).collect()
 }
 
 /// Members that were admitted later count too, if their folders are beside the founders'.

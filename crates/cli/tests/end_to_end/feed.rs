@@ -688,7 +688,8 @@ fn a_database_of_b1e7e849_carries_on() {
         let body = json!({ "to": folder.wallet(BOB).id(), "amount": amount, "currency": "USD" });
         connector.order("payments", key, body).1["position"].take()
     };
-    assert_eq!([order("OLD-1", "1"), order("OLD-2", "2"), order("NEW", "3")], [1, 2, 3]);
+    assert_eq!([order("OLD-1", "1"), order("OLD-2", "2")], [1, 2]);
+    assert!(order("NEW", "3").as_u64() > Some(2));
     wait_for(&connector, &["1.00", "2.00", "3.00"]);
     receiver.wait_for(&["2.00", "3.00"]);
     connector.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 })));

@@ -8,17 +8,15 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 use tidewater_node::{NodeConfig, WaitingSigner, prepare_signer, set_up_signer};
-use tidewater_protocol::Epochs;
+use tidewater_protocol::{Epochs, NEWEST_VERSION};
 use tidewater_signer::Server;
 use tidewater_testkit::S3Server;
 
-use crate::connector::Connector;
 use crate::harness::{ALICE, Folder, Process, curl, eventually};
 
-const MARIA: &str = "localnet/wallets/maria.key";
+pub const MARIA: &str = "localnet/wallets/maria.key";
 pub const ANY_PORT: &str = "127.0.0.1:0";
 pub const HALTED: &str = "0ee91255-halted";
-pub const WITH_CHUNKS: &str = "a697ce8b-halted";
 
 /// Waits until no other test uses the ports that a sample's genesis names.
 pub fn take_turn(first_port: u16) -> UdpSocket {
@@ -145,131 +143,53 @@ pub fn assert_carries_on(folder: &Folder) {
     }
 }
 
-/// In the first, validator 0 has archived segments, 1 has inherited an archive, and 2 has been restored
-/// from a backup. In both, 3 was stopped before the handover.
+/// Validator 0 has archived segments, 1 has inherited an archive, and 2 has been restored
+/// from a backup. Validator 3 was stopped before the handover.
 #[test]
 fn every_kind_of_folder_converts_and_passes_an_audit_and_no_old_file_changes() {
-    for sample in [HALTED, WITH_CHUNKS] {
-        let folder = unpack(sample);
-        let finished = upgrade(&unpack(sample), 0, 0);
-        for member in 0..4 {
-            let before = files(&home(&folder, member, "data"));
-            let converted = upgrade(&folder, member, 0);
-            assert_eq!(converted["handover"].is_null(), member == 3);
-            assert_eq!(converted == finished, member < 3);
-            assert_eq!(upgrade(&folder, member, 0), converted);
-            folder.run(&format!("--json audit {}", config(member))).json(0);
-            let after = files(&home(&folder, member, "data"));
-            assert!(before.iter().all(|file| after.contains(file)));
-        }
+    let folder = unpack(HALTED);
+    let finished = upgrade(&unpack(HALTED), 0, 0);
+    for member in 0..4 {
+        let before = files(&home(&folder, member, "data"));
+        let converted = upgrade(&folder, member, 0);
+        assert_eq!(converted["handover"].is_null(), member == 3);
+        assert_eq!(converted == finished, member < 3);
+        assert_eq!(upgrade(&folder, member, 0), converted);
+        folder.run(&format!("--json audit {}", config(member))).json(0);
+        let after = files(&home(&folder, member, "data"));
+        assert!(before.iter().all(|file| after.contains(file)));
     }
 }
 
-/// From version 2 on, a verifier that knows of an epoch's end does not believe that epoch's keys.
+/// After version 1, a verifier that knows of an epoch's end does not believe that epoch's keys.
 pub fn renew_receipts(folder: &Folder) {
     for name in ["first", "last"] {
         folder.run(&format!("--json receipt renew {name}.json")).json(0);
     }
 }
 
-/// Its first chunks are only in the archive.
-#[test]
-fn a_spoiled_old_chunk_is_a_gap_until_it_is_mended() {
-    let folder = unpack(WITH_CHUNKS);
-    let own = fs::read_dir(home(&folder, 0, "archive")).unwrap().flatten();
-    let chunks = own.map(|it| it.path().join("chunks/000000000")).find(|it| it.exists()).unwrap();
-    let (name, bytes) = &files(&chunks)[1];
-    fs::write(chunks.join(name), vec![7; bytes.len()]).unwrap();
-    assert!(upgrade(&folder, 0, 1)["gap"].as_u64().unwrap() > 1);
-    fs::write(chunks.join(name), bytes).unwrap();
-    assert_eq!(upgrade(&folder, 0, 0), upgrade(&folder, 1, 0));
-}
-
-#[test]
-fn a_halted_network_with_chunks_and_signers_carries_on_and_its_old_archive_passes_an_audit() {
-    let (_turn, folder) = (take_turn(6880), unpack(WITH_CHUNKS));
-    let archive = "--genesis localnet/genesis.json --archive localnet/validator-0/archive";
-    assert!(folder.run(&format!("--json audit {archive}")).json(0)["applied"].as_u64() > Some(400));
-    let before = files(&home(&folder, 0, "data"));
-    let _nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
+pub fn start_all(folder: &Folder, first_port: usize) -> [Process; 4] {
+    let nodes = [0, 1, 2, 3].map(|member| start(folder, member));
     for page in ["ready", "whole"] {
-        (0..4).for_each(|member| wait_for_at(6880, page, member));
+        (0..4).for_each(|member| wait_for_at(first_port, page, member));
     }
-    renew_receipts(&folder);
-    assert_carries_on(&folder);
-    assert!(files(&home(&folder, 0, "data/before-upgrade-5")) == before);
-}
-
-#[test]
-fn localnet_upgrades_a_network_that_was_upgraded_before() {
-    let (_turn, folder) = (take_turn(6900), unpack("a697ce8b-localnet"));
-    let first_files = files(&home(&folder, 0, "data/before-upgrade"));
-    let _network = folder.localnet(4);
-    renew_receipts(&folder);
-    assert_carries_on(&folder);
-    assert!(files(&home(&folder, 0, "data/before-upgrade")) == first_files);
-}
-
-#[test]
-fn a_network_of_version_3_runs_unchanged_and_an_amendment_raises_its_version() {
-    let (_turn, folder) = (take_turn(6920), unpack("48063309-localnet"));
-    run_and_raise_version(&folder, 6920);
-}
-
-#[test]
-fn a_network_of_version_4_does_too_and_keeps_its_hold_and_its_policy() {
-    let (_turn, folder) = (take_turn(6940), unpack("a4ad8b87-localnet"));
-    let _nodes = run_and_raise_version(&folder, 6940);
-    folder.run(&format!("--json release {} --key {ALICE}", folder.read("hold"))).json(0);
-    let pay = format!("--json send --from a.key --to {MARIA} --amount 1");
-    assert_ne!(folder.run(&pay).code, 0);
-    folder.run(&format!("{pay} --with b.key")).json(0);
-}
-
-/// Before version 5, such a connector refuses what is new, and answers for what has been paid.
-fn assert_several_wallets_must_wait(folder: &Folder) {
-    let connector = Connector::start(folder, &format!("--key {ALICE} --key {MARIA}"));
-    let [from, to] = [ALICE, MARIA].map(|it| folder.wallet(it).id());
-    let body = serde_json::json!({ "from": from, "to": to, "amount": "10.50", "currency": "USD" });
-    let [paid, new] = ["FIRST", "NEW"].map(|key| {
-        let mut answer = (0, Value::Null);
-        eventually("it answers", || {
-            answer = connector.order("payments", key, body.clone());
-            answer.0 != 503
-        });
-        answer
-    });
-    assert_eq!((&paid.1["status"], new.0), (&"applied".into(), 422));
-    assert!(new.1.to_string().contains("needs protocol version 5"));
-}
-
-/// Validator 3 has only its archive. The audits replay every cut of both versions.
-fn run_and_raise_version(folder: &Folder, first_port: usize) -> [Process; 4] {
-    fs::remove_dir_all(home(folder, 3, "data")).unwrap();
-    let start_all = || {
-        let nodes = [0, 1, 2, 3].map(|member| start(folder, member));
-        for page in ["ready", "whole"] {
-            (0..4).for_each(|member| wait_for_at(first_port, page, member));
-        }
-        nodes
-    };
-    let nodes = start_all();
-    assert_several_wallets_must_wait(folder);
-    folder.run("--json governance draft --raise-version 7 --out version.json").json(0);
-    for member in 0..3 {
-        let key = format!("--key localnet/validator-{member}/governance.key");
-        folder
-            .run(&format!("--json governance sign version.json {key} --out {member}.sig"))
-            .json(0);
-    }
-    folder.run("--json governance submit version.json 0.sig 1.sig 2.sig").json(0);
-    folder.run("--json governance wait version.json").json(0);
-    drop(nodes);
-
-    let nodes = start_all();
-    renew_receipts(folder);
-    assert_carries_on(folder);
     nodes
+}
+
+/// Passes an amendment with these options of `governance draft`, and waits until it is in force.
+pub fn amend(folder: &Folder, name: &str, options: &str) {
+    let govern = |arguments: String| folder.run(&format!("--json governance {arguments}")).json(0);
+    govern(format!("draft {options} --out {name}.json"));
+    for member in 0..3 {
+        let key = format!("localnet/validator-{member}/governance.key");
+        govern(format!("sign {name}.json --key {key} --out {name}.{member}"));
+    }
+    govern(format!("submit {name}.json {name}.0 {name}.1 {name}.2"));
+    govern(format!("wait {name}.json"));
+}
+
+pub fn raise_version(folder: &Folder) {
+    amend(folder, "newest", &format!("--raise-version {NEWEST_VERSION}"));
 }
 
 #[test]
@@ -371,6 +291,8 @@ fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_
     let mut nodes: Vec<_> = (0..3).map(|member| start(&folder, member)).collect();
     nodes.push(learn_handover_and_accept_loss(&folder, 3, &handover));
     (0..4).for_each(|member| wait_for("whole", member));
+    eventually("the loss has ended its epoch", || folder.run("receipt renew first.json").code == 0);
+    renew_receipts(&folder);
     assert_carries_on(&folder);
     assert!(files(&home(&folder, 0, "data/before-upgrade")) == before);
 
@@ -524,13 +446,13 @@ fn localnet_upgrades_a_network_whose_genesis_has_no_limit_on_accounts() {
 }
 
 #[test]
-fn a_network_of_format_2_names_its_build_and_its_receipts_verify() {
+fn a_network_of_format_2_is_refused_untouched_and_its_receipts_verify() {
     let folder = unpack("77cd891-format-2");
     let before = files(&home(&folder, 0, "data"));
     for command in
         ["localnet", "status", &format!("upgrade {}", config(0)), &format!("node {}", config(0))]
     {
-        folder.run(command).assert_fails_with("commit 77cd891");
+        folder.run(command).assert_fails_with("format 2");
     }
     assert!(files(&home(&folder, 0, "data")) == before);
 

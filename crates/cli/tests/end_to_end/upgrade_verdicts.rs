@@ -10,19 +10,11 @@ use tidewater_node::NodeConfig;
 use tidewater_protocol::{Change, Governance, Timestamp};
 use tidewater_rpc::proto::GetGovernanceResponse;
 
-use crate::harness::{ALICE, Folder, Process, eventually};
+use crate::harness::{ALICE, Folder, Process, curl, eventually};
 use crate::upgrade::{
-    HALTED, WITH_CHUNKS, assert_carries_on, config, files, give_signer, home, mark_signer,
-    renew_receipts, start, take_turn, unpack, upgrade, wait_for_at,
+    HALTED, amend, assert_carries_on, config, files, give_signer, home, mark_signer, raise_version,
+    start, start_all, take_turn, unpack, upgrade, wait_for_at,
 };
-
-fn start_all(folder: &Folder, first_port: usize) -> [Process; 4] {
-    let nodes = [0, 1, 2, 3].map(|member| start(folder, member));
-    for page in ["ready", "whole"] {
-        (0..4).for_each(|member| wait_for_at(first_port, page, member));
-    }
-    nodes
-}
 
 /// Step 4 of the upgrade from version 1. Validator 3 has missed the handover.
 fn switch_all(folder: &Folder) -> [Process; 4] {
@@ -116,17 +108,13 @@ fn an_amendment_sets_no_parameter_that_the_present_validators_cannot_read() {
         let settings = NodeConfig::read(&home(&folder, 3, "node.toml")).unwrap();
         tidewater_upgrade::convert(&settings, &mut drop).unwrap().unwrap().governance
     };
-    let [early, first, second] =
-        [early_governance().into(), converted(HALTED), converted(WITH_CHUNKS)];
+    let [early, first] = [early_governance().into(), converted(HALTED)];
     for (governance, name, value, is_known) in [
         (&early, "max_batch_lifetime_ms", 40_000, true),
         (&early, "cut_weight", 30_000, false),
         (&first, "max_new_accounts", 5_000_000, true),
         (&first, "cut_interval_ms", 20_000, false),
         (&first, "max_settings", 1_000_000, false),
-        (&second, "cut_interval_ms", 20_000, true),
-        (&second, "max_settings", 1_000_000, false),
-        (&second, "max_holds", 200_000, false),
     ] {
         let mut parameters = json!(governance.configuration().parameters);
         parameters[name] = json!(value);
@@ -169,25 +157,6 @@ fn g14_the_old_log_is_not_ended_with_a_block_that_is_dated_ahead_of_the_clock() 
     end(stopped + Duration::from_secs(wait_s)).unwrap();
 }
 
-/// No proof of commit follows the cuts before the gap, and this member lacks the handover too.
-#[test]
-fn a_lost_chunk_of_the_open_epoch_is_a_gap_that_peers_fill() {
-    let (_turn, folder) = (take_turn(6880), unpack(WITH_CHUNKS));
-    let own = fs::read_dir(home(&folder, 3, "archive")).unwrap().flatten();
-    let chunks = own.map(|it| it.path().join("chunks/000000000")).find(|it| it.exists()).unwrap();
-    let name = files(&chunks).pop().unwrap().0;
-    overwrite(&chunks, &name);
-    for prefix in ["chunk-", "segment-"] {
-        overwrite(&home(&folder, 3, "data"), prefix);
-    }
-    let converted = upgrade(&folder, 3, 1);
-    assert!(converted["gap"].is_u64());
-    assert_eq!(upgrade(&folder, 3, 1), converted);
-    let _nodes = start_all(&folder, 6880);
-    renew_receipts(&folder);
-    assert_carries_on(&folder);
-}
-
 #[test]
 fn a_renewal_after_the_upgrade_from_version_1_succeeds_only_once_it_lasts() {
     let (_turn, folder) = (take_turn(6800), unpack(HALTED));
@@ -202,15 +171,7 @@ fn a_renewal_after_the_upgrade_from_version_1_succeeds_only_once_it_lasts() {
 }
 
 fn hand_over(folder: &Folder, lifetime_ms: u32) {
-    let govern = |arguments: String| folder.run(&format!("--json governance {arguments}")).json(0);
-    let file = format!("{lifetime_ms}.json");
-    govern(format!("draft --set max_batch_lifetime_ms={lifetime_ms} --out {file}"));
-    for member in 0..3 {
-        let key = format!("localnet/validator-{member}/governance.key");
-        govern(format!("sign {file} --key {key} --out {file}.{member}"));
-    }
-    govern(format!("submit {file} {file}.0 {file}.1 {file}.2"));
-    govern(format!("wait {file}"));
+    amend(folder, &lifetime_ms.to_string(), &format!("--set max_batch_lifetime_ms={lifetime_ms}"));
 }
 
 #[test]
@@ -239,28 +200,32 @@ fn a_conversion_that_was_killed_at_once_does_not_fail_the_audit_of_the_old_files
 
 #[test]
 fn members_that_start_without_their_archives_finish_the_upgrade_once_those_are_mounted() {
-    let (_turn, folder) = (take_turn(6880), unpack(WITH_CHUNKS));
+    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    for member in 0..4 {
+        mark_signer(&folder, member);
+        give_signer(&folder, member);
+    }
     let rename = |member, from, to| {
         fs::rename(home(&folder, member, from), home(&folder, member, to)).unwrap()
     };
     for member in 0..4 {
         let settings = format!("localnet/validator-{member}/node.toml");
         folder.write(&settings, folder.read(&settings).replace("needs_marker = false", ""));
+        fs::write(home(&folder, member, "archive/tidewater-archive"), "").unwrap();
         rename(member, "archive", "disk");
         fs::create_dir(home(&folder, member, "archive")).unwrap();
     }
     let _nodes = [0, 1, 2].map(|member| start(&folder, member));
-    (0..3).for_each(|member| wait_for_at(6880, "health", member));
+    (0..3).for_each(|member| wait_for_at(6800, "health", member));
     for member in 0..4 {
         rename(member, "archive", "mount-point");
         rename(member, "disk", "archive");
     }
-    (0..3).for_each(|member| wait_for_at(6880, "ready", member));
+    (0..3).for_each(|member| wait_for_at(6800, "ready", member));
     let _late = start(&folder, 3);
     for page in ["ready", "whole"] {
-        (0..4).for_each(|member| wait_for_at(6880, page, member));
+        (0..4).for_each(|member| wait_for_at(6800, page, member));
     }
-    renew_receipts(&folder);
     assert_carries_on(&folder);
 }
 
@@ -274,28 +239,43 @@ fn an_early_history_with_a_move_that_b1e7e849_has_upgraded_is_rebuilt_from_genes
         overwrite(&home(&folder, member, "data"), "checkpoint-");
     }
     let _nodes = start_all(&folder, 6840);
+    raise_version(&folder);
     folder.run("--json receipt renew last.json").json(0);
     folder
         .run(&format!("--json send --from {ALICE} --to localnet/wallets/bob.key --amount 1"))
         .json(0);
 }
 
-#[test]
-fn a_wiped_member_that_executes_that_history_in_place_of_joining_is_not_called_forked() {
+/// They would rather execute that history than join, and would then make other checkpoints.
+fn assert_rejoin_an_early_history(wiped: &[usize]) {
     let (_turn, folder) = (take_turn(6840), unpack("b1e7e849-early-move"));
-    for name in ["data", "archive"] {
-        fs::remove_dir_all(home(&folder, 3, name)).unwrap();
+    for &member in wiped {
+        for name in ["data", "archive"] {
+            fs::remove_dir_all(home(&folder, member, name)).unwrap();
+        }
+        never_join(&folder, member);
     }
-    never_join(&folder, 3);
-    let _others = [0, 1, 2].map(|member| start(&folder, member));
-    (0..3).for_each(|member| wait_for_at(6840, "whole", member));
-    let mut wiped = start(&folder, 3);
-    let has_seal = || {
-        let archives = fs::read_dir(home(&folder, 3, "archive")).into_iter().flatten().flatten();
-        archives.into_iter().any(|it| it.path().join("seals").exists())
-    };
-    eventually("it has compared its cuts", || wiped.0.try_wait().unwrap().is_some() || has_seal());
-    tidewater_testkit::expect_failure("mends-2", "it has stopped", || {
-        assert!(wiped.0.try_wait().unwrap().is_none(), "it has stopped");
-    });
+    let mut nodes = [0, 1, 2, 3].map(|member| start(&folder, member));
+    for &member in wiped {
+        let url = format!("http://127.0.0.1:{}/whole", 6842 + 3 * member);
+        eventually("it is whole", || {
+            assert!(nodes[member].0.try_wait().unwrap().is_none(), "it has stopped");
+            curl(&url, &[], None).0 == 200
+        });
+    }
+    raise_version(&folder);
+    for member in wiped {
+        folder.run(&format!("--json audit --validator {member}")).json(0);
+    }
+    assert!(nodes.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()), "it has stopped");
+}
+
+#[test]
+fn e14_a_wiped_member_joins_past_that_history_and_is_not_called_forked() {
+    assert_rejoin_an_early_history(&[3]);
+}
+
+#[test]
+fn e14_so_do_three_with_one_survivor_and_its_seal() {
+    assert_rejoin_an_early_history(&[1, 2, 3]);
 }

@@ -9,7 +9,7 @@ use tidewater_protocol::Digest;
 use crate::harness::{ALICE, BOB, Folder, Process, eventually};
 use crate::upgrade::{
     HALTED, assert_carries_on, config, files, give_signer, home, learn_handover_and_accept_loss,
-    mark_signer, renew_receipts, start, take_turn, unpack, wait_for_at,
+    mark_signer, raise_version, renew_receipts, start, take_turn, unpack, wait_for_at,
 };
 
 const WITHOUT_SIGNERS: &str = "b1e7e849-without-signers";
@@ -150,6 +150,7 @@ fn a_network_that_has_run_without_signers_carries_on_with_them() {
     for page in ["ready", "whole"] {
         (0..4).for_each(|member| wait_for_at(6980, page, member));
     }
+    raise_version(&folder);
     renew_receipts(&folder);
     assert_carries_on(&folder);
 }

@@ -268,7 +268,7 @@ impl<'a> Request<'a> {
     async fn date(&self) -> Result<Transfer, TransferError> {
         let latest = self.client.now().await + self.lifetime;
         let latest = self.cut_off.map_or(latest, |it| it.min(latest));
-        let is_named = self.client.network().committee().configuration().rules().named_payers
+        let is_named = self.client.network().committee().configuration().rules().claims
             && debited_by(&self.wanted).next().is_some();
         let payers = self.owners.iter().filter(|_| is_named);
         let mut order =

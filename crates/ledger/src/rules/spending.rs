@@ -181,9 +181,7 @@ impl Entry<'_> {
         request: &Request,
         legs: &'a [Leg],
     ) -> impl Iterator<Item = (usize, &'a Leg)> {
-        let is_known = |count| count == 0 || self.governance.configuration().rules().named_payers;
-        let count =
-            request.id.deadline().payer_count().filter(|&it| request.claims && is_known(it));
+        let count = request.id.deadline().payer_count().filter(|_| request.claims);
         let is_payers = move |leg: &Leg| match count {
             None => false,
             Some(0) => leg.is_guessed_payers_in(legs),

@@ -191,11 +191,11 @@ fn e31_outlasts_the_removal_of_the_policy() {
         books.ledger = restore(&books.snapshot(|_| {}));
         assert_eq!(books.order(&[A], books.to_bob(600)), Ok(()));
         let verdict = books.send_at(900, books.network.cosign(&[A], &twin));
-        let check = || assert_eq!(verdict, Err((0, DuplicateReference)), "paid twice");
-        match version {
-            6 => check(),
-            _ => tidewater_testkit::expect_failure("ledgerrun-1", "paid twice", check),
-        }
+        // Version 5 must replay as it ran. This build takes no such order in it (G18).
+        let is_admitted =
+            books.ledger.governance().admits(None, tidewater_protocol::NEWEST_VERSION);
+        assert_eq!(verdict, if is_admitted { Err((0, DuplicateReference)) } else { Ok(()) });
+        assert_eq!(is_admitted, version == 6);
 
         for at_ms in [1_000_000, 1_000_001] {
             let plain = books.signed_at(at_ms, 7, &[A], books.to_bob(500));

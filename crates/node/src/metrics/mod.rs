@@ -177,6 +177,7 @@ impl Metrics {
             Reason::Behind => "behind",
             Reason::BadSignature => "bad-signature",
             Reason::UnknownSender => "unknown-sender",
+            Reason::Upgrading => "upgrading",
             Reason::DeadlinePassed | Reason::DeadlineTooFar => "deadline",
             _ => "invalid",
         };

@@ -149,8 +149,10 @@ impl Identity {
             loss.write(&config.data)?;
             self.loss = Some(loss);
         }
-        let is_unknown = recalled.is_damaged && self.loss.is_none();
-        if is_unknown && !self.seat_of(store).committee.configuration().rules().losses_end_epochs {
+        // The records that are left may all be those of an earlier loss.
+        if recalled.is_damaged
+            && !self.seat_of(store).committee.configuration().rules().losses_end_epochs
+        {
             return Err(NodeError::DamagedLossRecord);
         }
         Ok(())

@@ -57,6 +57,10 @@ impl Machines {
         };
         let link_key = Arc::new(seat.keys.declaring_key());
         let make = |me| Validator::new(committee.clone(), me, link_key, settings, restored, now);
+        let configuration = committee.configuration();
+        if configuration.only_upgrades_with(self.newest_version) && !configuration.is_former() {
+            tracing::warn!("{}", tidewater_api::Reason::Upgrading);
+        }
         if let Some(too_old) = TooOld::for_epoch(committee, self.newest_version) {
             tracing::error!("{too_old}");
             return match too_old {

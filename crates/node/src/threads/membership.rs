@@ -60,6 +60,9 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
     // A seat is of no use without its voting key.
     let voters = parts.signer.standing().voters;
     due.retain(|(link_key, _)| voters.contains(link_key));
+    due.retain(|&(_, it)| {
+        governance.admits(Some(&GovernanceEntry::Ready(it)), parts.newest_version)
+    });
     if let Some(pending) = governance.pending_amendment()
         && !can_be_counted_on(parts)
     {

@@ -36,6 +36,8 @@ pub struct Testnet {
     pub runtime: Runtime,
     pub seed: [u8; 32],
     pub folder: TempDir,
+    /// With it, validators start as an earlier release, which supports no later version.
+    pub newest_version: Option<u32>,
 }
 
 impl Testnet {
@@ -85,7 +87,15 @@ impl Testnet {
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
             seed,
             folder,
+            newest_version: None,
         }
+    }
+
+    /// Founds it in an old version, with validators that take payments in that (G18).
+    pub fn in_version(mut self, version: u32) -> Self {
+        (self.genesis.version, self.newest_version) = (version, Some(version));
+        std::fs::write(&self.configs[0].genesis, self.genesis.to_json()).unwrap();
+        self
     }
 
     pub fn running(size: usize) -> Self {
@@ -94,7 +104,8 @@ impl Testnet {
         testnet
     }
 
-    pub fn start(&mut self, index: usize, hooks: Hooks) {
+    pub fn start(&mut self, index: usize, mut hooks: Hooks) {
+        hooks.newest_version = self.newest_version.unwrap_or(hooks.newest_version);
         self.nodes[index] = Some(Node::start(&self.configs[index], hooks).unwrap());
     }
 

@@ -15,7 +15,6 @@ use tidewater_node::{
 use tidewater_ordering::Message::Pong;
 use tidewater_protocol::{Now, Transfer, Uptime};
 use tidewater_storage::Error::Forked;
-use tidewater_testkit::expect_failure;
 use tidewater_validator::{Action, CatchUpMessage, Input, Machine, Message, Status};
 
 use crate::harness::{Testnet, wait_until};
@@ -76,13 +75,7 @@ fn after_a_loss_of(
 }
 
 fn of_version_5() -> Testnet {
-    in_version_5(Testnet::write(4))
-}
-
-fn in_version_5(mut testnet: Testnet) -> Testnet {
-    testnet.genesis.version = 5;
-    fs::write(&testnet.configs[0].genesis, testnet.genesis.to_json()).unwrap();
-    testnet
+    Testnet::write(4).in_version(5)
 }
 
 fn start_without_member_0(testnet: &mut Testnet) {
@@ -482,7 +475,22 @@ fn h12_undone_blocks_stay_out_although_only_an_earlier_loss_has_a_record() {
     fs::write(testnet.mark_path(1).with_extension("left-out"), [0; 8192]).unwrap();
     ["data", "archive"].into_iter().for_each(|part| find_again(&testnet, 1, part));
     let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
-    expect_failure("unloss-2", "it starts", || assert!(refusal.is_some(), "it starts"));
+    assert!(matches!(refusal, Some(NodeError::DamagedLossRecord)), "{refusal:?}");
+}
+
+#[test]
+fn h12_a_current_folder_starts_once_the_signers_damaged_record_is_deleted() {
+    let (mut testnet, void) = after_a_loss(of_version_5(), 5);
+    go_on_without_member_0(&mut testnet);
+    testnet.stop(1);
+    let record = testnet.mark_path(1).with_extension("left-out");
+    fs::write(&record, [0; 8192]).unwrap();
+    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    assert!(matches!(refusal, Some(NodeError::DamagedLossRecord)), "{refusal:?}");
+    fs::remove_file(record).unwrap();
+    (0..2).for_each(|index| testnet.start(index, Hooks::default()));
+    pay(&testnet, 1);
+    assert!(!has_receipt(&testnet, 1, &void));
 }
 
 #[test]
@@ -902,7 +910,7 @@ fn s12_nor_if_another_member_is_left_out() {
 /// In version 5 the epoch goes on, so a checkpoint must not bring the dropped blocks back.
 #[test]
 fn s12_nor_if_it_has_made_and_archived_a_checkpoint_inside_that_commit() {
-    let mut testnet = in_version_5(Testnet::write_with_small_cuts(4));
+    let mut testnet = Testnet::write_with_small_cuts(4).in_version(5);
     testnet.configs[0].archive.history_per_checkpoint = std::num::NonZeroU64::MIN;
     keep_the_start_of_an_incomplete_commit(testnet, 3, 4);
 }

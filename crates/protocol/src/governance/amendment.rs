@@ -111,7 +111,7 @@ impl Amendment {
         self.changes.iter().find_map(|change| {
             let Change::SetParameters(set) = change else { return None };
             let mut added = set.added.keys().map(|it| (it.name(), it.first_version()));
-            added.find(|(_, version)| *version > present.version)
+            added.find(|(_, version)| !present.has_reached(*version))
         })
     }
 
@@ -208,7 +208,7 @@ impl Change {
                 next.parameters = parameters.clone();
             }
             Self::RaiseVersion(version) => {
-                if version <= next.version {
+                if next.has_reached(version) {
                     return Err(unworkable(format!("the version is {} already", next.version)));
                 }
                 next.version = version;

@@ -16,6 +16,7 @@ mod next_quorum;
 mod proof;
 mod renewal;
 mod state;
+mod upgrading;
 mod words;
 
 pub use amendment::{Amendment, Change};

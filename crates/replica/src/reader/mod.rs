@@ -93,6 +93,8 @@ pub enum Screening {
     WrongKey,
     /// It is not in the log, and is a governance entry that would be rejected just now.
     WouldBeRejected,
+    /// It is not in the log, and must wait until the members have raised the protocol version (G18).
+    Upgrading,
     /// It is in the log: see [`Reader::receipt`].
     Logged(Position),
     /// Execution has passed its deadline: see [`Reader::transfer`].

@@ -9,7 +9,7 @@ use super::{Malformed, copy, fixed, required};
 use crate::proto::{self, refused};
 use crate::{Answer, Reason, Refusal, Subject};
 
-const REASONS: [(Reason, proto::Reason); 19] = [
+const REASONS: [(Reason, proto::Reason); 20] = [
     (Reason::Busy, proto::Reason::Busy),
     (Reason::OverLimit, proto::Reason::OverLimit),
     (Reason::Behind, proto::Reason::Behind),
@@ -29,6 +29,7 @@ const REASONS: [(Reason, proto::Reason); 19] = [
     (Reason::WrongKey, proto::Reason::WrongKey),
     (Reason::WouldBeRejected, proto::Reason::WouldBeRejected),
     (Reason::NoHold, proto::Reason::NoHold),
+    (Reason::Upgrading, proto::Reason::Upgrading),
 ];
 
 /// One decoded [`proto::SubmitResponse`], its receipts still grouped by block.

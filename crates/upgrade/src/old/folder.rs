@@ -13,11 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::record::FolderKey;
 use crate::error::{Error, In};
 
-/// The formats that can be converted.
-const OLDEST: u32 = 4;
-const NEWEST: u32 = 5;
-/// For each format before those, a commit that reads it.
-const BUILDS: [&str; 3] = ["286e8513", "77cd8910", "52bdd59e"];
+/// The format that can be converted. No release wrote any other before the present one.
+const FORMAT: u32 = 4;
 const SECTOR_BYTES: usize = 4096;
 const IDENTITY_BYTES: usize = 512;
 
@@ -39,50 +36,34 @@ impl Identity {
     }
 }
 
-/// A data folder of format 4 or 5. Its files only grow, so its validator may be running.
+/// A data folder of format 4. Its files only grow, so its validator may be running.
 #[derive(Clone)]
 pub struct OldFolder {
     pub(crate) path: PathBuf,
-    pub(crate) format: u32,
     pub(crate) network: NetworkId,
     pub(crate) owner: u64,
     pub(super) key: FolderKey,
 }
 
 impl OldFolder {
+    /// The name of the folder inside it to which its files move.
+    pub const ASIDE: &str = "before-upgrade";
+
     /// `None` unless the folder says that it is of an earlier format.
     pub fn open(path: &Path) -> Result<Option<Self>, Error> {
         let file = read_file(&path.join("identity"))?.unwrap_or_default();
         match file.chunks(IDENTITY_BYTES).find_map(Identity::decode) {
-            Some(Identity {
-                format: format @ OLDEST..=NEWEST,
-                network,
-                owner,
-                salt,
-                secret,
-                ..
-            }) => Ok(Some(Self {
+            Some(Identity { format: FORMAT, network, owner, salt, secret, .. }) => Ok(Some(Self {
                 path: path.into(),
-                format,
                 network,
                 owner,
                 key: FolderKey { secret, salt },
             })),
-            Some(Identity { format: format @ 1..OLDEST, .. }) => {
-                Err(Error::TooOld { path: path.into(), format, build: BUILDS[format as usize - 1] })
+            Some(Identity { format: format @ ..storage::FORMAT, .. }) => {
+                Err(Error::Unreleased { path: path.into(), format })
             }
             _ => Ok(None),
         }
-    }
-
-    /// Whether old blocks leave its write log for chunks. Before, whole segments moved to the archive.
-    pub(crate) fn has_chunks(&self) -> bool {
-        self.format > OLDEST
-    }
-
-    /// The name of the folder inside it to which its files move. That of an earlier upgrade may be there.
-    pub fn aside(&self) -> &'static str {
-        if self.has_chunks() { "before-upgrade-5" } else { "before-upgrade" }
     }
 
     /// The folder inside it that holds its conversion. The validator runs there until that is finished.

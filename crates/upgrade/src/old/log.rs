@@ -5,14 +5,12 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_audit::{Source, SourceError, Stretch};
-use tidewater_history::Chunk;
 use tidewater_protocol::{
     Batch, BatchDigest, Block, BlockResults, CertifiedHandover, CertifiedResults,
     CommitCertificate, Committee, Digest, Epoch, Epochs, Height, codec,
 };
 use tidewater_storage::disk::Objects;
 
-use super::chunks::Chunks;
 use super::index::{Index, Location};
 use super::record::{Key, Kind};
 use super::segments::{Archive, Segments, Windows};
@@ -20,16 +18,15 @@ use super::{OldFolder, catalog};
 use crate::{Error, Progress};
 
 /// How many blocks an audit is given at a time, unless the log ends.
-pub(super) const AUDITED_AT_ONCE: usize = 256;
+const AUDITED_AT_ONCE: usize = 256;
 
-/// Final blocks, and the proof for the last of them unless it is in a chunk or its epoch has ended.
+/// Final blocks, and the proof for the last of them unless its epoch has ended.
 pub(crate) type FinalBlocks = (Vec<Arc<Block>>, Option<CommitCertificate>);
 
 /// One validator's old history, or that of several together. What is damaged counts as absent.
 pub struct OldLog {
     /// Where a record has several copies, the first of these that holds an intact one is believed.
     segments: Vec<Segments>,
-    chunks: Vec<Chunks>,
     index: Index,
     index_path: PathBuf,
     windows: Windows,
@@ -47,26 +44,18 @@ impl OldLog {
     ) -> Result<Self, Error> {
         // A running validator writes these after what they vouch for, so they are read before it.
         let epochs = Self::epochs_of(folders.iter().map(|(folder, _)| folder), founders)?;
-        let (mut segments, mut chunks, mut snapshot) = (Vec::new(), Vec::new(), None);
+        let (mut segments, mut snapshot) = (Vec::new(), None);
         for (folder, archive) in folders {
             snapshot = snapshot.max(folder.numbered("snapshot-")?.pop());
-            if folder.has_chunks() {
-                chunks.push(Chunks::open(folder, archive.as_ref())?);
-            }
-            let archive = Archive(archive.clone().filter(|_| !folder.has_chunks()));
-            segments.extend(catalog::segments_of(folder, &archive)?);
+            segments.extend(catalog::segments_of(folder, &Archive(archive.clone()))?);
         }
         let index = Index::build(index_path, &segments, progress)?;
         let last = |kind| index.last(kind).map_err(|it| Error::in_index(index_path, it));
         // A block may be executed a moment before its commit is written.
         let committed = last(Kind::CommitProof)?.max(epochs.newest().root().height);
-        // Format 5 keeps no record of an execution, only of its signed results.
-        let sign = if chunks.is_empty() { Kind::Execution } else { Kind::Results };
-        let executed = last(sign)?.min(committed);
-        let cuts = chunks.iter().map(Chunks::last_height);
-        let executed = cuts.chain(snapshot.map(Height)).fold(executed, Height::max);
+        let executed = last(Kind::Execution)?.min(committed).max(Height(snapshot.unwrap_or(0)));
         let (index_path, windows) = (index_path.into(), Windows::default());
-        Ok(Self { segments, chunks, index, index_path, windows, epochs, executed })
+        Ok(Self { segments, index, index_path, windows, epochs, executed })
     }
 
     /// Verifies the handovers that any of the folders holds.
@@ -106,17 +95,14 @@ impl OldLog {
         let (epoch, mut blocks) = (self.epochs.epoch_at(first), Vec::new());
         loop {
             let key = |kind| Key::in_epoch(kind, first + blocks.len() as u64, epoch);
-            let (height, proof_key) = (key(Kind::Block).height(), key(Kind::CommitProof));
-            let logged = self.get(key(Kind::Block), whole)?;
-            let cut = self.in_chunks(|it| it.at(height, Chunk::block))?;
-            let is_cut = cut.is_some();
-            let Some(block) = cut.or(logged) else { return Ok(None) };
+            let proof_key = key(Kind::CommitProof);
+            let Some(block) = self.get(key(Kind::Block), whole)? else { return Ok(None) };
             if epoch < self.epochs.newest().epoch() {
                 return Ok(Some((vec![block], None)));
             }
             let proof = self.get(proof_key, whole)?;
             blocks.push(block);
-            if proof.is_some() || is_cut {
+            if proof.is_some() {
                 return Ok(Some((blocks, proof)));
             }
         }
@@ -125,10 +111,7 @@ impl OldLog {
     pub(crate) fn batch(&mut self, digest: BatchDigest) -> Result<Option<Batch>, Error> {
         // Its checksum has no key, so only its digest shows a forgery.
         let decode = |body: &[u8]| whole::<Batch>(body).filter(|batch| batch.digest() == digest);
-        match self.get(Key::of_batch(digest), decode)? {
-            None => self.in_chunks(|it| it.batch(digest)),
-            logged => Ok(logged),
-        }
+        self.get(Key::of_batch(digest), decode)
     }
 
     pub(crate) fn signed_results(
@@ -141,17 +124,7 @@ impl OldLog {
     /// What the old program's own execution gave.
     pub(crate) fn own_results(&mut self, height: Height) -> Result<Option<BlockResults>, Error> {
         let decode = |mut body: &[u8]| <(Digest, BlockResults)>::deserialize(&mut body).ok();
-        match self.get(Key::at(Kind::Execution, height), decode)? {
-            None => self.in_chunks(|it| it.at(height, Chunk::results)),
-            Some((_, results)) => Ok(Some(results)),
-        }
-    }
-
-    fn in_chunks<T>(
-        &mut self,
-        read: impl Fn(&mut Chunks) -> Result<Option<T>, Error>,
-    ) -> Result<Option<T>, Error> {
-        self.chunks.iter_mut().find_map(|chunks| read(chunks).transpose()).transpose()
+        Ok(self.get(Key::at(Kind::Execution, height), decode)?.map(|(_, results)| results))
     }
 
     fn get<T>(

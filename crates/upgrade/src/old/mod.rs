@@ -1,7 +1,6 @@
-//! Readers of formats 4 and 5. None of them changes a byte of what it reads.
+//! Readers of format 4. None of them changes a byte of what it reads.
 
 mod catalog;
-mod chunks;
 mod folder;
 mod index;
 mod log;

@@ -25,6 +25,8 @@ pub(crate) struct AncestorFetcher {
     /// Peers that may each reply once.
     asked: SignerSet,
     next_attempt: Uptime,
+    /// Nothing is fetched while the chain is below this height.
+    floor: Height,
 }
 
 impl AncestorFetcher {
@@ -41,7 +43,13 @@ impl AncestorFetcher {
             next_attempt: if anchors.is_empty() { Uptime::NEVER } else { Uptime(0) },
             anchors,
             asked: SignerSet::default(),
+            floor: Height(0),
         }
+    }
+
+    /// Leaves the blocks up to `floor` to our own disk, or to a join.
+    pub fn above(self, floor: Height) -> Self {
+        Self { floor, ..self }
     }
 
     pub fn tick(&mut self, now: Uptime, committed: Height, actions: &mut Vec<Action>) {
@@ -55,6 +63,9 @@ impl AncestorFetcher {
             return self.picker.narrow();
         };
         self.next_attempt = now + REPLY_TIMEOUT;
+        if committed < self.floor {
+            return;
+        }
         let peers = self.picker.next_attempt(now, |_| true);
         self.asked.extend(peers.iter().copied());
         let request = CatchUpMessage::AncestorsRequest(heights);

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Committee, Height, Now, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex,
+    Committee, CutNumber, Digest, Height, Now, PeerPicker, Recipients, SignerSet, Uptime,
+    ValidatorIndex,
 };
 
 use super::{HistoryMessage, HistoryReply, HistoryRequest, Offer};
-use crate::{Action, Tip, Write};
+use crate::{Action, SealMessage, Tip, Write};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of a peer's newest checkpoints are counted.
@@ -49,6 +50,10 @@ pub(crate) struct Joiner {
     target: Option<Offer>,
     /// The least lag since a join, and when it was reached. It outlasts a handover.
     pub least_lag: Option<(Duration, Uptime)>,
+    /// Below this height there is no way but to join, even if only one peer has history.
+    pub early_end: Height,
+    /// The checkpoint that a quorum's seal names. That is as good as the word of f+1 peers.
+    pub sealed: Option<Digest>,
 }
 
 impl Joiner {
@@ -75,6 +80,8 @@ impl Joiner {
             next_poll: now + POLL_INTERVAL,
             target: None,
             least_lag: None,
+            early_end: Height(0),
+            sealed: None,
         }
     }
 
@@ -129,8 +136,16 @@ impl Joiner {
         let stands_still = self.polled_at == self.executed.height && lag >= STALL;
         if !self.is_caught_up && self.least_lag.is_none() && (is_far_behind || stands_still) {
             self.polled.extend(peers.resolve(self.me, self.committee.size()));
+            if self.must_join() && self.sealed.is_none() {
+                let any_cut = CutNumber(0)..=CutNumber(0);
+                actions.push(Action::send(peers.clone(), SealMessage::Request(any_cut)));
+            }
             actions.push(Action::send(peers, HistoryMessage::Request(HistoryRequest::Offers)));
         }
+    }
+
+    fn must_join(&self) -> bool {
+        self.executed.height < self.early_end
     }
 
     pub fn on_reply(
@@ -181,7 +196,8 @@ impl Joiner {
         }
         vouchers.into_iter().filter_map(|(offer, peers)| {
             let is_ahead = offer.height > self.executed.height;
-            (is_ahead && peers.len() >= self.committee.one_honest()).then_some(offer)
+            let is_sealed = self.must_join() && self.sealed == Some(offer.manifest);
+            (is_ahead && (is_sealed || peers.len() >= self.committee.one_honest())).then_some(offer)
         })
     }
 

@@ -35,12 +35,10 @@ pub use turn::{LONGEST_ATTEMPT, TIME_TO_STOP};
 pub use wholeness::HistoryStatus;
 pub(crate) use wholeness::Wholeness;
 
-/// In how many lanes each peer sends parts, so that few peers can fill the replica's window too. A
-/// validator of version 3 may have only one, and drop other requests.
+/// In how many lanes each peer sends parts, so that few peers can fill the replica's window too.
 fn lane_count(committee: &Committee) -> usize {
     let window = Peers::MAX_HELD_BYTES / Part::MAX_BYTES as usize;
-    let most = if committee.configuration().rules().history_lanes { Part::LANES } else { 1 };
-    window.div_ceil(committee.size()).next_power_of_two().min(most)
+    window.div_ceil(committee.size()).next_power_of_two().min(Part::LANES)
 }
 
 /// What validators say about their past.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    CertifiedSeal, Committee, CutNumber, Height, Recipients, Seal, SealVote, Share, Signature,
-    Signed, SignerSet, Tally, Uptime, ValidatorIndex, Verified,
+    CertifiedSeal, Committee, CutNumber, Digest, Height, Recipients, Seal, SealVote, Share,
+    Signature, Signed, SignerSet, Tally, Uptime, ValidatorIndex, Verified,
 };
 
 use super::{CheckedSeal, SealCheck, SealMessage};
@@ -61,6 +61,11 @@ impl Collector {
 
     pub fn sealed_height(&self) -> Height {
         self.sealed.as_ref().map_or(Height(0), |it| it.statement.seal.height)
+    }
+
+    /// The checkpoint of a sealed cut that we have yet to make.
+    pub fn checkpoint_ahead(&self) -> Option<Digest> {
+        self.ahead.as_ref().map(|it| it.statement.seal.checkpoint)
     }
 
     fn first_unsealed(&self) -> CutNumber {

@@ -35,6 +35,7 @@ impl Validator {
         }
         self.review_readiness(now, actions);
         let is_caught_up = self.vitals.readiness().is_caught_up();
+        self.joiner.sealed = self.seals.checkpoint_ahead();
         self.joiner.observe(self.chain.executed(), is_caught_up, actions);
         self.wholeness.turn.advance(now, self.committee.quorum(), actions);
         // Final blocks that the disk has not taken are lost with this process, so they are no copy.

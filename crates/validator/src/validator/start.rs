@@ -50,7 +50,8 @@ impl Validator {
             early_commits: EarlyCommits::default(),
             prefix: PrefixProver::new(committee.clone(), me),
             catch_up: catch_up::Requester::new(&committee, me),
-            ancestors: catch_up::AncestorFetcher::new(&committee, me, last_blocks, committed),
+            ancestors: catch_up::AncestorFetcher::new(&committee, me, last_blocks, committed)
+                .above(restored.early_end),
             own_log: catch_up::OwnLogReader::new(restored.is_partial),
             chain_server: catch_up::Server::new(),
             joiner: history::Joiner::new(
@@ -95,6 +96,7 @@ impl Validator {
             self.dissemination.on_committed(self.now, block, &mut self.from_dissemination);
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
+        self.joiner.early_end = restored.early_end;
         self.joiner.least_lag = restored.carryover.least_lag;
         if restored.has_just_joined {
             self.joiner.on_joined(self.now);

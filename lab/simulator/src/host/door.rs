@@ -121,7 +121,10 @@ impl Door {
                         world.assign(world.now() + delay, self.host, Task::CallWorker);
                     }
                     Action::Screen(screen) => {
-                        self.admission.on_screened(now, screen.run(reader));
+                        self.admission.on_screened(
+                            now,
+                            screen.run(reader, tidewater_protocol::NEWEST_VERSION),
+                        );
                     }
                     Action::LookUp(_, look_up) | Action::LookUpAgain(look_up) => {
                         self.admission.on_looked_up(look_up.run(reader));

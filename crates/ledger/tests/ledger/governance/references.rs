@@ -133,18 +133,16 @@ fn e22_a_customer_pays_once_in_any_shape_and_through_any_provider() {
 
 #[test]
 fn e22_a_claim_that_names_no_payer_goes_by_its_shape_and_meets_those_that_do() {
-    for version in [2, 3] {
-        let it = Council::of_version(version);
-        let collide = |first, second| it.clone().collide((None, first), (None, second));
-        assert!(!collide(&[(0, 2), (2, 9)], &[(1, 2), (2, 9)]));
-        assert!(!collide(&[(0, 8), (2, 9), (0, 2)], &[(1, 8), (2, 9), (1, 2)]));
-        assert!(collide(&[(1, 2), (2, 9)], &[(0, 9), (1, 0)]));
-        assert!(collide(&[(0, 8), (1, 0)], &[(0, 9), (2, 0)]));
-        assert!(collide(&[(1, 0), (0, 1)], &[(2, 0), (0, 2)]));
-        let named = (Some(0), &[(2, 0), (0, 9)][..]);
-        assert_eq!(it.clone().collide((None, &[(0, 9)]), named), version == 3);
-        assert_eq!(it.collide(named, named), version == 3);
-    }
+    let it = Council::of_version(3);
+    let collide = |first, second| it.clone().collide((None, first), (None, second));
+    assert!(!collide(&[(0, 2), (2, 9)], &[(1, 2), (2, 9)]));
+    assert!(!collide(&[(0, 8), (2, 9), (0, 2)], &[(1, 8), (2, 9), (1, 2)]));
+    assert!(collide(&[(1, 2), (2, 9)], &[(0, 9), (1, 0)]));
+    assert!(collide(&[(0, 8), (1, 0)], &[(0, 9), (2, 0)]));
+    assert!(collide(&[(1, 0), (0, 1)], &[(2, 0), (0, 2)]));
+    let named = (Some(0), &[(2, 0), (0, 9)][..]);
+    assert!(it.clone().collide((None, &[(0, 9)]), named));
+    assert!(it.collide(named, named));
 }
 
 #[test]

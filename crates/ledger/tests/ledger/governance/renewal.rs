@@ -1,6 +1,6 @@
 //! G16: an amendment counts on no member that has failed since it declared.
 
-use tidewater_protocol::{SignerSet, ValidatorIndex, codec};
+use tidewater_protocol::{NEWEST_VERSION, PublicKey, SignerSet, ValidatorIndex, codec};
 
 use super::*;
 
@@ -30,10 +30,34 @@ fn g16_old_declarations_are_made_again_before_an_amendment_takes_effect() {
 }
 
 #[test]
-fn g16_does_not_hold_on_version_5() {
-    tidewater_testkit::expect_failure("turns-1", "counted on an old declaration", || {
-        assert_waits_for_a_failed_member(Council::on(TestNetwork::new(4).founded_with_version(5)));
-    });
+fn g18_version_5_lacks_g16_and_so_takes_only_what_raises_the_version() {
+    let mut it = Council::on(TestNetwork::new(4).founded_with_version(5));
+    let admits = |it: &Council, entry| it.state().admits(Some(&entry), NEWEST_VERSION);
+    let (raise, newcomer) = (Change::RaiseVersion(NEWEST_VERSION), it.network.admit(4));
+    let parameters = Change::SetParameters(it.state().configuration().parameters.clone());
+    for (changes, is_admitted) in [
+        (vec![raise.clone()], true),
+        (vec![Change::RaiseVersion(6), parameters.clone()], true),
+        (vec![parameters], false),
+        (vec![raise, newcomer.clone()], false),
+    ] {
+        assert_eq!(admits(&it, it.network.amend(it.state(), changes)), is_admitted);
+    }
+    let moves = it.network.replace_validator(it.state(), it.network.applicant(0, 1), false);
+    assert!(!admits(&it, moves.clone()));
+
+    // An earlier release has taken both.
+    let mut state = it.state().clone();
+    for entry in [moves, it.network.amend(&state, vec![newcomer])] {
+        state.apply(PublicKey::from(it.member(0, 0).link_key), &entry, START).unwrap();
+    }
+    for member in [it.member(0, 1), it.member(4, 0)] {
+        let due = state.declarations_due(member.link_key, true, NEWEST_VERSION);
+        assert!(!state.admits(Some(&GovernanceEntry::Ready(due[0])), NEWEST_VERSION));
+    }
+    it.amend(&[Change::RaiseVersion(NEWEST_VERSION)]).unwrap();
+    let due = it.state().declarations_due(it.member(0, 0).link_key, true, NEWEST_VERSION);
+    assert!(admits(&it, GovernanceEntry::Ready(due[0])));
 }
 
 #[test]

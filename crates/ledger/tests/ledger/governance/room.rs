@@ -201,7 +201,7 @@ fn e8_a_genesis_with_more_currencies_than_a_byte_can_number_keeps_them_apart() {
     let rules = *network.genesis.currencies.iter().find(|it| it.currency == USD).unwrap();
     network.genesis.currencies.extend(codes.map(|currency| CurrencyRules { currency, ..rules }));
     network.genesis.configuration().check().unwrap();
-    let network = network.founded_with_version(2);
+    let network = network.founded_with_version(3);
     let mut it = Council { books: Books::on(network.clone()), network, now_ms: 0 };
     let [early, late] = [5, 256 + 5].map(|place| it.network.genesis.currencies[place].currency);
     assert_eq!(it.fill(ISSUER, late, 100), 2);
