@@ -120,6 +120,9 @@ pub struct ShapeOptions {
     /// Make this share of the traffic payments of dollars for pesos through a provider, such as 0.2
     #[arg(long, value_name = "SHARE", value_parser = share)]
     multi_leg: Option<f64>,
+    /// Let this share of the traffic claim its references in books, such as 0.5. Some claims are repeated
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    books: Option<f64>,
     /// Multiply the rate for a while, such as 15:1:3. May be repeated
     #[arg(long, value_name = "AT_S:FOR_S:FACTOR")]
     burst: Vec<Burst>,
@@ -143,6 +146,7 @@ impl ShapeOptions {
         workload.banks = self.banks.or(workload.banks);
         workload.is_via_home |= self.via;
         workload.multi_leg_share = self.multi_leg.unwrap_or(workload.multi_leg_share);
+        workload.books_share = self.books.unwrap_or(workload.books_share);
         workload.bursts.extend(&self.burst);
         workload.waves = self.waves.or(workload.waves);
         workload.warm_up_s = self.warm_up.map_or(workload.warm_up_s, f64::from);
@@ -159,7 +163,7 @@ pub struct LoadOptions {
     #[arg(long, value_name = "S", required_unless_present = "trace")]
     seconds: Option<f64>,
     /// Send every row of this CSV at its time, whatever --rate and --seconds say
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["hot_spot", "hot_wallets", "banks", "via", "multi_leg", "burst", "waves"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["hot_spot", "hot_wallets", "banks", "via", "multi_leg", "books", "burst", "waves"])]
     trace: Option<PathBuf>,
     #[command(flatten)]
     shape: ShapeOptions,

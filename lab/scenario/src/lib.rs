@@ -5,6 +5,7 @@
 //! Validators are named by their index in genesis, wallets by their index among the funded ones.
 
 mod changes;
+mod claims;
 mod faults;
 mod shapes;
 mod trace;
@@ -15,6 +16,7 @@ mod workload;
 use std::path::{Path, PathBuf};
 
 pub use changes::{KEY_CHANGE_INTERVAL_MS, member_number, next_leavers};
+pub use claims::{Claim, Claimed};
 pub use faults::{Fault, FaultKind, FaultPlan, MarkFate};
 pub use shapes::{Banks, Burst, HotSpot, HotWallets, Waves};
 pub use trace::Trace;

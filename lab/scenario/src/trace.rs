@@ -88,7 +88,7 @@ impl<R: BufRead> Trace<R> {
             return Err("the rows are not sorted by time".into());
         }
         let home = via.first().copied().unwrap_or((self.line % self.validators as u64) as u16);
-        Ok(Payment { at_us, from, to, amount, memo_bytes, home, via, provider: None })
+        Ok(Payment { at_us, from, to, amount, memo_bytes, home, via, provider: None, claim: None })
     }
 }
 

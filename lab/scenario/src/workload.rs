@@ -6,7 +6,8 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
 use serde::{Deserialize, Serialize};
 
-use crate::{Banks, Burst, HotSpot, HotWallets, MAX_MEMO_BYTES, PROVIDERS, Waves};
+use crate::claims::{CLAIMING_WALLETS, REPEATED_SHARE, SLOTS};
+use crate::{Banks, Burst, Claim, HotSpot, HotWallets, MAX_MEMO_BYTES, PROVIDERS, Waves};
 
 /// With the rest of a transfer, this makes 500 bytes on average.
 const MEAN_MEMO_BYTES: f64 = 320.0;
@@ -37,6 +38,8 @@ pub struct Payment {
     pub via: Vec<u16>,
     /// If there is one, this wallet takes the dollars and pays pesos, in one payment of two legs.
     pub provider: Option<u32>,
+    /// If there is one, it claims its reference in the paying wallet's book.
+    pub claim: Option<Claim>,
 }
 
 impl Payment {
@@ -68,6 +71,8 @@ pub struct Workload {
     pub is_via_home: bool,
     /// The share of payments that go through a provider, from 0 to 1.
     pub multi_leg_share: f64,
+    /// The share of payments that claim their references in books, from 0 to 1.
+    pub books_share: f64,
     /// Periods with another rate.
     pub bursts: Vec<Burst>,
     /// A rate that rises and falls.
@@ -95,6 +100,7 @@ impl Workload {
             banks: None,
             is_via_home: false,
             multi_leg_share: 0.0,
+            books_share: 0.0,
             bursts: Vec::new(),
             waves: None,
             warm_up_s: WARM_UP_S,
@@ -120,12 +126,22 @@ impl Workload {
             rate_per_s: self.rate_per_s * shares.iter().sum::<f64>(),
             entry: WeightedIndex::new(shares).ok(),
             ranks: Zipf::new(f64::from(wallets), 1.0).expect("there is at least one wallet"),
+            claiming_ranks: Zipf::new(f64::from(wallets.min(CLAIMING_WALLETS)), 1.0)
+                .expect("likewise"),
+            claimed: vec![None; SLOTS],
             workload: Self { wallets, ..self.clone() },
             homes,
             busiest,
             now_s: 0.0,
             random,
         }
+    }
+
+    /// The wallets that may claim, the busiest first. They are the busiest senders of plain transfers too.
+    pub fn claiming_wallets(&self) -> Vec<u32> {
+        let payments = self.shard(0, Vec::new());
+        let count = if self.books_share > 0.0 { self.wallets.min(CLAIMING_WALLETS) } else { 0 };
+        (0..count.into()).map(|rank| payments.ranked(payments.busiest[0], rank)).collect()
     }
 
     /// Each validator's share of the traffic.
@@ -158,6 +174,9 @@ pub struct Payments {
     /// Absent if no traffic enters at these homes.
     entry: Option<WeightedIndex<f64>>,
     ranks: Zipf<f64>,
+    claiming_ranks: Zipf<f64>,
+    /// By slot, the payments that may be repeated.
+    claimed: Vec<Option<Payment>>,
     /// The wallets of rank one among senders and among payees.
     busiest: [u32; 2],
     now_s: f64,
@@ -177,9 +196,32 @@ impl Payments {
             let wallets = self.workload.wallets;
             return wallets - 1 - self.random.random_range(0..count.min(wallets));
         }
-        let wallets = u64::from(self.workload.wallets);
         let rank = self.random.sample(self.ranks) as u64 - 1;
+        self.ranked(busiest, rank)
+    }
+
+    fn ranked(&self, busiest: u32, rank: u64) -> u32 {
+        let wallets = u64::from(self.workload.wallets);
         ((u64::from(busiest) + rank * (Self::STRIDE % wallets)) % wallets) as u32
+    }
+
+    /// Makes a share of the payments claim. With a share of 0 it draws nothing, like [`Self::provider`].
+    fn with_claim(&mut self, payment: Payment) -> Payment {
+        let share = self.workload.books_share;
+        if share == 0.0 || !self.random.random_bool(share) {
+            return payment;
+        }
+        let slot = self.random.random_range(0..SLOTS);
+        if let Some(first) = &self.claimed[slot]
+            && self.random.random_bool(REPEATED_SHARE)
+        {
+            let (&Payment { from, to, amount, provider, .. }, is_repeat) = (first, true);
+            let claim = Some(Claim { slot, is_repeat });
+            return Payment { from, to, amount, provider, claim, ..payment };
+        }
+        let rank = self.random.sample(self.claiming_ranks) as u64 - 1;
+        let (from, claim) = (self.ranked(self.busiest[0], rank), Claim { slot, is_repeat: false });
+        self.claimed[slot].insert(Payment { from, claim: Some(claim), ..payment }).clone()
     }
 
     /// With a share of 0 it draws nothing, so that a seed's plain traffic stays what it is.
@@ -208,7 +250,7 @@ impl Iterator for Payments {
             to = self.workload.wallets.saturating_sub(hot.count);
         }
         let memo_bytes = (self.random.sample::<f64, _>(Exp1) * MEAN_MEMO_BYTES).round() as u16;
-        Some(Payment {
+        let payment = Payment {
             at_us: (self.now_s * 1e6) as u64,
             from,
             to: if to == from { (to + 1) % self.workload.wallets } else { to },
@@ -217,7 +259,9 @@ impl Iterator for Payments {
             home,
             via: if self.workload.is_via_home { vec![home] } else { Vec::new() },
             provider: self.provider(),
-        })
+            claim: None,
+        };
+        Some(self.with_claim(payment))
     }
 }
 
@@ -249,6 +293,26 @@ mod tests {
         let providers: Vec<_> = workload.payments(4).filter_map(|one| one.provider).collect();
         assert_near(providers.len(), 10_000.0);
         assert_eq!(providers.iter().max(), Some(&(PROVIDERS - 1)));
+    }
+
+    #[test]
+    fn a_share_claims_from_a_few_busy_wallets_and_many_quiet_ones_and_some_claims_come_twice() {
+        let workload = Workload { books_share: 0.5, ..Workload::new(1e5, 4.0, 100_000, 1) };
+        let (mut claimed, mut counts) =
+            (crate::Claimed::default(), std::collections::BTreeMap::new());
+        let mut repeats = 0;
+        for payment in workload.payments(4) {
+            let Some(claim) = payment.claim else { continue };
+            *counts.entry(payment.from).or_insert(0) += 1;
+            let first = claimed.terms(payment.from, claim, || (payment.at_us, payment.amount));
+            assert_eq!((first.0 < payment.at_us, first.1), (claim.is_repeat, payment.amount));
+            repeats += usize::from(claim.is_repeat);
+        }
+        assert_near(counts.values().sum(), 200_000.0);
+        assert_near(repeats, 4_000.0);
+        let wallets = workload.claiming_wallets();
+        assert!(counts.len() > 4_000 && counts.keys().all(|it| wallets.contains(it)));
+        assert!(counts[&wallets[0]] > 20_000);
     }
 
     #[test]

@@ -62,6 +62,18 @@ fn four_validators_keep_every_promise_under_every_kind_of_fault() {
 }
 
 #[test]
+fn a_key_is_paid_once_under_every_kind_of_fault() {
+    let summary = passing(0..60, |seed| {
+        let mut scenario = Scenario::drawn(4, seed);
+        (scenario.workload.books_share, scenario.workload.multi_leg_share) = (0.6, 0.1);
+        simulate(&scenario, None)
+    });
+    for kind in ["claims applied", "claims of a used key", "claims with a stale head"] {
+        assert!(summary.reached[kind] > 100, "{:?}", summary.reached);
+    }
+}
+
+#[test]
 fn so_do_committees_of_other_sizes() {
     for (validators, seeds) in [(1, 10), (2, 10), (3, 10), (5, 20), (6, 10), (7, 20), (10, 10)] {
         drawn(validators, 0..seeds);

@@ -32,16 +32,21 @@ impl Claimants {
         Self { wallets, heads: BTreeMap::new(), keys: Vec::new(), random }
     }
 
-    /// Gives some orders a reference that has been used before, and most some claims. A few become notes.
+    /// Gives some orders a reference that has been used before. Every order must pass here, or through [`Self::rework`].
+    pub fn choose_reference(&mut self, order: &mut Order, head: &dyn Fn(WalletId) -> Head) {
+        if !self.heads.contains_key(&order.reference) {
+            order.reference = self.key(order.reference, head);
+        }
+    }
+
+    /// The same, and it gives most orders some claims. A few become notes.
     pub fn rework(
         &mut self,
         order: &mut Order,
         head: &dyn Fn(WalletId) -> Head,
         settings: &dyn Fn(WalletId, Currency) -> Settings,
     ) {
-        if !self.heads.contains_key(&order.reference) {
-            order.reference = self.key(order.reference, head);
-        }
+        self.choose_reference(order, head);
         if self.one_in(3) {
             return;
         }

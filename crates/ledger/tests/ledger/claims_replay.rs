@@ -44,12 +44,9 @@ impl Clients {
         let (height, deadline) = (ledger.head().height, now + Duration::from_secs(3));
         let settings = |wallet, currency| ledger.settings(wallet, currency, height).unwrap();
         let head = |wallet| ledger.book(wallet, height).unwrap().status.head;
-        let rework = |order: &mut Order| {
-            let old = order.clone();
-            self.claimants.rework(order, &head, &settings);
-            if !has_switched {
-                *order = Order { reference: order.reference, ..old };
-            }
+        let rework = |order: &mut Order| match has_switched {
+            true => self.claimants.rework(order, &head, &settings),
+            false => self.claimants.choose_reference(order, &head),
         };
         let order = if self.random.random() {
             let outlook = Outlook {

@@ -293,6 +293,26 @@ impl Replay {
     pub fn step(&mut self, entry: &Entry, action: &Action) -> Option<bool> {
         let &Entry { ref transfer, outcome: claimed, timestamp: now, position, .. } = entry;
         self.position = position;
+        let result = self.act(transfer, action, now)?;
+        self.enter(transfer, action, result.is_ok(), now);
+        if result.is_ok() {
+            self.count_debits(&action.legs());
+        }
+        Some(match (result, claimed) {
+            (Ok(()), Outcome::Applied) => true,
+            (Err((failed, reasons)), Outcome::Rejected { reason, leg }) => {
+                leg == failed && reasons.contains(&reason)
+            }
+            _ => false,
+        })
+    }
+
+    fn act(
+        &mut self,
+        transfer: &Transfer,
+        action: &Action,
+        now: Timestamp,
+    ) -> Option<Result<(), Failure>> {
         (b"TO".contains(&transfer.bytes()[1]) || self.governance.configuration().version >= 7)
             .then_some(())?;
         let signers = &Vec::from_iter(transfer.signers());
@@ -307,7 +327,7 @@ impl Replay {
         let is_recent = action.terms().is_some()
             || matches!(action, Action::Change { setting: Setting::Policy(_), .. });
         (!is_recent || self.governance.configuration().version >= 4).then_some(())?;
-        let result = match *action {
+        Some(match *action {
             Action::Pay { ref legs } => {
                 self.spend(transfer, (legs, None), now, |it| it.pay(signers, legs))
             }
@@ -354,17 +374,6 @@ impl Replay {
                 )
             }
             Action::Govern { ref entry } => self.govern(signers[0].key, entry, now),
-        };
-        self.enter(transfer, action, result.is_ok(), now);
-        if result.is_ok() {
-            self.count_debits(&action.legs());
-        }
-        Some(match (result, claimed) {
-            (Ok(()), Outcome::Applied) => true,
-            (Err((failed, reasons)), Outcome::Rejected { reason, leg }) => {
-                leg == failed && reasons.contains(&reason)
-            }
-            _ => false,
         })
     }
 

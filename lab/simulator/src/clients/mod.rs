@@ -18,9 +18,10 @@ use rand::RngExt;
 use tidewater_checker::{Ending, Promise, Record, Submission};
 use tidewater_client::{Failure, Reason, Refusal};
 use tidewater_protocol::{
-    Action, Outcome, Rejection, SignerSet, Timestamp, Transfer, TransferId, ValidatorIndex,
+    Action, Head, Outcome, Reference, Rejection, SignerSet, Timestamp, Transfer, TransferId,
+    ValidatorIndex,
 };
-use tidewater_scenario::Payment;
+use tidewater_scenario::{Claimed, Payment};
 use tidewater_validator::ClientId;
 
 use self::orders::Order;
@@ -72,6 +73,7 @@ impl Flight {
 pub struct Clients {
     origin: Timestamp,
     payments: Peekable<Box<dyn Iterator<Item = Payment>>>,
+    claimed: Claimed<(Reference, Head)>,
     owners: WalletOwners,
     /// By home, for those that have sent anything.
     sdks: BTreeMap<ValidatorIndex, Sdk>,
@@ -91,6 +93,7 @@ impl Clients {
         let mut clients = Self {
             origin: world.now(),
             payments: orders::payments(world.scenario).peekable(),
+            claimed: Claimed::default(),
             owners: WalletOwners::new(world),
             sdks: BTreeMap::new(),
             by_id: BTreeMap::new(),
@@ -209,6 +212,24 @@ impl Clients {
         ]
     }
 
+    /// The same for the transfers with claims in books, if there are any.
+    pub fn claim_counts(&self) -> Vec<(&'static str, u64)> {
+        let claiming = self.flights.iter().filter(|it| it.transfer.claims().next().is_some());
+        let endings = Vec::from_iter(claiming.map(|it| it.submission.ending));
+        let count = |wanted| {
+            let is_wanted =
+                |it: &&Ending| matches!(it, Ending::Settled { outcome, .. } if *outcome == wanted);
+            endings.iter().filter(is_wanted).count() as u64
+        };
+        let counts = [
+            ("claims applied", Outcome::Applied),
+            ("claims of a used key", Outcome::rejected(Rejection::DuplicateReference)),
+            ("claims with a stale head", Outcome::rejected(Rejection::StaleBook)),
+        ];
+        let counts = counts.into_iter().map(|(name, outcome)| (name, count(outcome)));
+        counts.filter(|_| !endings.is_empty()).collect()
+    }
+
     pub fn failovers(&self) -> u64 {
         self.sdks.values().map(Sdk::failovers).sum()
     }
@@ -221,7 +242,8 @@ impl Clients {
         match event {
             ClientEvent::Arrival => {
                 let payment = self.payments.next().expect("its arrival was scheduled");
-                let order = Order::new(&payment, self.flights.len(), world);
+                let order =
+                    Order::new(&payment, self.flights.len(), &mut self.claimed, hosts, world);
                 let process = hosts[HostId::first(order.home).index()].process.as_mut();
                 if let Some(machine) = process.and_then(|process| process.machine.as_mut()) {
                     machine.sign_and_verify_transfer(world);

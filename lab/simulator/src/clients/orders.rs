@@ -3,12 +3,17 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tidewater_protocol::{Action, Currency, Reference, Transfer, TransferOrder, ValidatorIndex};
-use tidewater_scenario::{OPENING_BALANCE, Payment, Workload};
+use tidewater_protocol::{
+    Action, BookClaim, Currency, Head, Reference, Transfer, TransferOrder, ValidatorIndex,
+};
+use tidewater_replica::Reader;
+use tidewater_scenario::{Claimed, OPENING_BALANCE, Payment, Workload};
 use tidewater_testkit::TestNetwork;
 use tidewater_validator::ClientId;
 
 use crate::Scenario;
+use crate::event::HostId;
+use crate::host::Host;
 use crate::surroundings::Surroundings;
 
 /// Leaves room for a validator whose clock is behind.
@@ -43,6 +48,10 @@ pub fn payments(scenario: &Scenario) -> Box<dyn Iterator<Item = Payment>> {
     }))
 }
 
+pub fn has_books(reader: &Reader) -> bool {
+    reader.epochs().newest().configuration().rules().books
+}
+
 pub struct Order {
     pub transfer: Transfer,
     pub client: ClientId,
@@ -52,7 +61,14 @@ pub struct Order {
 }
 
 impl Order {
-    pub fn new(payment: &Payment, serial: usize, world: &mut Surroundings<'_>) -> Self {
+    /// A payment claims only if its client's own validator can tell it a head.
+    pub fn new(
+        payment: &Payment,
+        serial: usize,
+        claimed: &mut Claimed<(Reference, Head)>,
+        hosts: &[Host],
+        world: &mut Surroundings<'_>,
+    ) -> Self {
         let (mut from, mut to) = (u64::from(payment.from), u64::from(payment.to));
         let mut amount = payment.amount;
         let roster = world.watch.newest_roster();
@@ -79,11 +95,16 @@ impl Order {
         let home = ValidatorIndex(payment.home);
         // Each home has one client that sends most of its traffic, and one that sends little.
         let client = ClientId(2 * u64::from(home.0) + u64::from(serial.is_multiple_of(10)));
-        let transfer = match payment.provider {
-            Some(provider) => {
-                exchange(&world.keys, [from, provider.into(), to], payment.pesos(), order)
-            }
-            None => world.keys.sign(from, &order),
+        let claim = payment.claim.filter(|_| from == u64::from(payment.from)).and_then(|claim| {
+            let reader = &hosts[HostId::first(home).index()].awake()?.reader;
+            let head = || reader.book(world.keys.wallet(from), None).expect("of the head").head;
+            // Nobody has used a new reference, so there is nothing to search.
+            let terms = || claimed.terms(payment.from, claim, || (order.reference, head()));
+            has_books(reader).then(terms).map(|(key, head)| BookClaim { signer: 0, head, key })
+        });
+        let transfer = match (payment.provider, claim) {
+            (None, None) => world.keys.sign(from, &order),
+            _ => sign_order(&world.keys, [from, to], payment, order, claim),
         };
         Self { transfer, client, home, via }
     }
@@ -94,20 +115,22 @@ impl Order {
     }
 }
 
-/// The same payment as `plain`, but the provider takes the dollars and the payee gets pesos.
-fn exchange(
+/// The same payment as `plain`, with its claim. If it has a provider, that takes the dollars and the payee gets pesos.
+fn sign_order(
     keys: &TestNetwork,
-    [from, provider, to]: [u64; 3],
-    pesos: u64,
+    [from, to]: [u64; 2],
+    payment: &Payment,
     plain: TransferOrder,
+    claim: Option<BookClaim>,
 ) -> Transfer {
     let TransferOrder { currency, amount, reference, deadline, memo, .. } = plain;
-    let legs = vec![
-        keys.leg(from, provider, currency, amount),
-        keys.leg(provider, to, Currency::MXN, pesos),
-    ];
-    let mut signers = vec![(from, from), (provider, provider)];
+    let provider = payment.provider.map(u64::from);
+    let mut legs = vec![keys.leg(from, provider.unwrap_or(to), currency, amount)];
+    legs.extend(provider.map(|it| keys.leg(it, to, Currency::MXN, payment.pesos())));
+    let mut signers = Vec::from_iter([from].into_iter().chain(provider).map(|it| (it, it)));
     signers.dedup();
     let draft = keys.draft(&signers, Action::Pay { legs });
-    keys.cosign(&signers, &tidewater_protocol::Order { reference, deadline, memo, ..draft })
+    let (reference, claims) = (claim.map_or(reference, |it| it.key), Vec::from_iter(claim));
+    let order = tidewater_protocol::Order { reference, deadline, memo, claims, ..draft };
+    keys.cosign_shortest(&signers, &order)
 }

@@ -132,5 +132,6 @@ fn ask_about(
     record.balances.extend(balances.map(|(balance, _)| (validator, balance)));
     let supply = reader.recently(None, |it, height| it.supply(wallet, currency, height));
     record.supplies.extend(supply.map(|(it, _)| (validator, Supply(it))));
+    record.books.extend(reader.book(wallet, None).map(|it| (validator, it)));
     record.settings.extend(reader.settings(wallet, currency, None).map(|it| (validator, it)));
 }

@@ -1,5 +1,5 @@
 //! Clients who make payments of several legs, change keys, demand consent, freeze accounts, place holds
-//! and set policies.
+//! and set policies. If the workload has books, most of those orders claim keys too.
 //!
 //! They come on top of the workload, with wallets and luck of their own. A wallet whose key has been
 //! replaced would have the workload's plain transfers refused until their deadlines.
@@ -9,10 +9,11 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{Currency, Reference, ValidatorIndex};
-use tidewater_testkit::{Outlook, Treasurers};
+use tidewater_replica::Reader;
+use tidewater_testkit::{Claimants, Outlook, Treasurers};
 use tidewater_validator::ClientId;
 
-use super::orders::Order;
+use super::orders::{Order, has_books};
 use crate::event::HostId;
 use crate::host::Host;
 use crate::surroundings::Surroundings;
@@ -30,6 +31,8 @@ pub struct WalletOwners {
     random: ChaCha8Rng,
     treasurers: Treasurers,
     payment_count: u64,
+    /// For the two groups of wallets, if the workload has books.
+    claimants: Option<[Claimants; 2]>,
 }
 
 impl WalletOwners {
@@ -39,7 +42,17 @@ impl WalletOwners {
         let first = u64::from(scenario.workload.wallets);
         let mut random = ChaCha8Rng::seed_from_u64(scenario.seed);
         random.set_stream(u64::MAX);
-        Self { wallets: (first..first + WALLETS).collect(), random, treasurers, payment_count: 0 }
+        let wallets = Vec::from_iter(first..first + WALLETS);
+        let claimants = (scenario.workload.books_share > 0.0).then(|| {
+            let of = |wallets: &[u64]| {
+                Claimants::new(
+                    wallets.iter().map(|&it| world.keys.wallet(it)),
+                    scenario.seed ^ wallets[0],
+                )
+            };
+            [of(&wallets), of(&TREASURIES)]
+        });
+        Self { wallets, random, treasurers, payment_count: 0, claimants }
     }
 
     /// The same as [`Self::draw`] for the treasurers, once the validator at `home` runs version 4.
@@ -59,7 +72,9 @@ impl WalletOwners {
             settings: &|wallet| reader.settings(wallet, Currency::USD, None).expect("of the head"),
             is_open: &|id| status(id).expect("of the head").open,
         };
-        let order = self.treasurers.draw(&outlook, outlook.now + LIFETIME);
+        let order = self.treasurers.draw_and(&outlook, outlook.now + LIFETIME, |order| {
+            self.claimants.iter_mut().for_each(|[_, it]| add_claims(it, order, reader));
+        });
         let (transfer, client) =
             (world.keys.sign_among(&TREASURIES, &order), ClientId(2 * u64::from(home.0)));
         Some(Order { transfer, client, home, via: Vec::new() })
@@ -88,8 +103,18 @@ impl WalletOwners {
             // Rivals are different transfers, even within one second.
             order.memo = serial.0.into();
         }
+        self.claimants.iter_mut().for_each(|[it, _]| add_claims(it, &mut order, reader));
         let (transfer, client) =
-            (world.keys.cosign(&signers, &order), ClientId(2 * u64::from(home.0)));
+            (world.keys.sign_among(&self.wallets, &order), ClientId(2 * u64::from(home.0)));
         Some(Order { transfer, client, home, via: Vec::new() })
+    }
+}
+
+fn add_claims(claimants: &mut Claimants, order: &mut tidewater_protocol::Order, reader: &Reader) {
+    let head = |wallet| reader.book(wallet, None).expect("of the head").head;
+    let settings = |wallet, currency| reader.settings(wallet, currency, None).expect("of the head");
+    match has_books(reader) {
+        true => claimants.rework(order, &head, &settings),
+        false => claimants.choose_reference(order, &head),
     }
 }

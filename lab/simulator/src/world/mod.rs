@@ -176,7 +176,7 @@ impl<'a> World<'a> {
         let mut profile = std::mem::take(&mut self.around.profile);
         profile.failovers = clients.failovers();
         profile.usage.retain(|&validator, _| self.around.watch.is_honest(validator));
-        let order_counts = clients.order_counts();
+        let order_counts = clients.order_counts().into_iter().chain(clients.claim_counts());
         let flights = clients.close();
         let firsts = flights.iter().filter(|flight| !flight.is_repeat);
         let submissions: Vec<_> = firsts.clone().map(|flight| flight.submission).collect();
