@@ -10,6 +10,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import book_checks
 import firm_checks
 import firm_tamper
 import formats
@@ -24,7 +25,7 @@ from orders import Orders
 from record import Recorder, read_record
 from sdks import COMMANDS
 
-TAMPERINGS = tamper.TAMPERINGS + firm_tamper.TAMPERINGS
+TAMPERINGS = tamper.TAMPERINGS + firm_tamper.TAMPERINGS + book_checks.TAMPERINGS
 
 # A run that never met one of these has not tested what it claims to.
 MUST_BE_SEEN = [
@@ -44,6 +45,10 @@ MUST_BE_SEEN = [
     *(f"applied {it}" for it in ["holds", "settlements", "releases", "changes of a policy"]),
     "holds said to be open",
     "kept rejections",
+    "applied notes",
+    "rejected: stale_book",
+    "heads of open books",
+    "pages of books",
     "old balances signed",
     "proofs from ended epochs",
     "statements proved by the SDK",
@@ -98,7 +103,8 @@ def judge(folder):
     global JUDGE, FINDINGS
     gc.disable()
     JUDGE = Judge(read_record(folder / "record.jsonl"))
-    FINDINGS = {check: dict.fromkeys(check(JUDGE)) for check in CHECKS + firm_checks.CHECKS}
+    checks = CHECKS + firm_checks.CHECKS + book_checks.CHECKS
+    FINDINGS = {check: dict.fromkeys(check(JUDGE)) for check in checks}
     seen = JUDGE.seen
     seen.update({"transfers signed": len(JUDGE.events["signed"]), "log entries": len(JUDGE.log)})
     for event in JUDGE.events["effects"]:

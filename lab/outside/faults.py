@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 
+from book_clients import BookClients
 from firm_clients import FirmClients
 from formats import address
 from impostor import LIES, Impostor
@@ -75,6 +76,7 @@ class Faults:
         await self.network.wait_for("/ready", self.everyone)
         self.clients.begin()
         FirmClients(self.clients).begin()
+        BookClients(self.clients).begin()
         await self.expect_receipts(3)
 
     async def kill_leaders(self):

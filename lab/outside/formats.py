@@ -13,15 +13,16 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 RESULTS, EXPIRED, BALANCE, HANDOVER, SETTINGS = 6, 7, 8, 11, 16
-SEAL, HOLD_STATUS = 12, 21
-PAY, CHANGE, FREEZE, GOVERN, HOLD, SETTLE, RELEASE = range(7)
+SEAL, HOLD_STATUS, BOOK = 12, 21, 23
+PAY, CHANGE, FREEZE, GOVERN, HOLD, SETTLE, RELEASE, NOTE = range(8)
 SIGNING_KEY, RECOVERY_KEY, CONSENT, POLICY = range(4)
 # The microseconds of a deadline that claims its reference, and names no payer.
 CLAIM_MARK = 999_983
 REJECTIONS = (
     "insufficient_funds overflow below_reserve wrong_key frozen consent_required wrong_sequence "
     "no_account short_of_signatures lapsed key_reused unworkable not_awaited not_a_member "
-    "too_many_accounts duplicate_reference no_hold hold_expired too_many_holds approval_required"
+    "too_many_accounts duplicate_reference no_hold hold_expired too_many_holds approval_required "
+    "stale_book"
 ).split()
 PARAMETERS = (
     "max_deadline_ahead_ms max_clock_skew_ms max_batch_lifetime_ms max_batch_bytes "
@@ -81,6 +82,12 @@ class Terms(NamedTuple):
     memo: bytes
 
 
+class Claim(NamedTuple):
+    wallet: bytes
+    head: bytes
+    key: bytes
+
+
 @dataclass(slots=True)
 class Transfer:
     """A parsed transfer. `action` is a list of legs, or the fields of a change or a freeze.
@@ -95,9 +102,10 @@ class Transfer:
     kind: int
     action: Any
     data: bytes
+    claims: list[Claim]
 
     def legs(self):
-        if self.kind >= HOLD:
+        if self.kind in (HOLD, SETTLE, RELEASE):
             return self.action[0].legs
         return self.action if self.kind == PAY else []
 
@@ -105,6 +113,17 @@ class Transfer:
         """How many signers its deadline names as payers, or None if it claims no reference."""
         count = self.deadline % 10**6 - CLAIM_MARK
         return count if self.data[:2] == b"\x11\x4f" and 0 <= count <= 8 else None
+
+    def keys(self) -> list[tuple[bytes, bytes]]:
+        """Each wallet and key that it uses up if it is applied."""
+        if self.claims or self.kind not in (PAY, HOLD):
+            return [(it.wallet, it.key) for it in self.claims]
+        sources = dict.fromkeys(it[0] for it in self.legs())
+        named = dict.fromkeys(it for it, _ in self.signers[: self.claim_count() or 0])
+        names_payers = (
+            named and self.claim_count() <= len(self.signers) and named.keys() <= sources.keys()
+        )
+        return [(it, self.reference) for it in (named if names_payers else sources)]
 
     def is_signed(self):
         cut = len(self.data) - 64 * len(self.signers)
@@ -144,25 +163,30 @@ def parse_policy(data):
 
 @cache
 def parse(data):
-    if data[:2] == b"\x11\x54":
+    if data[:2] in (b"\x11\x54", b"\x11\x43"):
         leg = parse_leg(data, 18)
         reference, deadline = struct.unpack_from("<16sQ", data, 93)
         signers, kind, action = [(leg[0], leg[0])], PAY, [leg]
+        claims = [Claim(leg[0], data[119:139], reference)] if data[1] == 0x43 else []
     else:
-        reference, deadline, _, size, count = struct.unpack_from("<16sQHHB", data, 18)
+        reference, deadline, memo_size, size, count = struct.unpack_from("<16sQHHB", data, 18)
         signers = [struct.unpack_from("32s32s", data, 47 + 64 * it) for it in range(count)]
         at = 47 + 64 * count
-        kind, action = data[at], None
+        kind, action, claims = data[at], None, []
+        memo_at = len(data) - 64 * count - memo_size
+        if data[1] == 0x42:
+            listed = struct.iter_unpack("B20s16s", data[at + size + data[at + size] + 2 : memo_at])
+            claims = [Claim(signers[signer][0], *rest) for signer, *rest in listed]
         if kind == PAY:
             action = parse_legs(data, at + 1)
-        elif kind >= HOLD:
-            action = parse_hold(data[at : at + size], memo=data[at + size : -64 * count])
-        elif kind != GOVERN:
+        elif kind in (HOLD, SETTLE, RELEASE):
+            action = parse_hold(data[at : at + size], memo=data[memo_at : -64 * count])
+        elif kind in (CHANGE, FREEZE):
             wallet, currency, sequence = struct.unpack_from("<32s3sQ", data, at + 1)
             action = wallet, currency.decode(), sequence, data[at + 44 : at + size]
     digest = sha256(data[: -64 * len(signers)])
     name = (deadline.to_bytes(8) + digest[:24]).hex()
-    return Transfer(name, reference, deadline, signers, kind, action, data)
+    return Transfer(name, reference, deadline, signers, kind, action, data, claims)
 
 
 def leg_bytes(source, target, currency, amount):
@@ -194,14 +218,34 @@ def policy_of(settings):
         return Policy(tuple(map(key_of, it["keys"])), it["threshold"], limits)
 
 
-def unsigned_plain(network, leg, reference, deadline, memo):
+def unsigned_plain(network, leg, reference, deadline, memo, head=b""):
     fields = struct.pack("<16sQH", reference, deadline, len(memo))
-    return b"\x11\x54" + network + leg_bytes(*leg) + fields + memo
+    tag, claim = (b"\x11\x43", head + b"\0") if head else (b"\x11\x54", b"")
+    return tag + network + leg_bytes(*leg) + fields + claim + memo
 
 
-def unsigned_order(network, signers, action, reference, deadline, memo):
+def unsigned_order(network, signers, action, reference, deadline, memo, claims=()):
     fields = struct.pack("<16sQHHB", reference, deadline, len(memo), len(action), len(signers))
-    return b"\x11\x4f" + network + fields + b"".join(map(b"".join, signers)) + action + memo
+    tag, listed = b"\x11\x4f", b"".join(struct.pack("B20s16s", *it) for it in claims)
+    if claims:
+        tag, listed = b"\x11\x42", bytes([0, len(claims)]) + listed
+    return tag + network + fields + b"".join(map(b"".join, signers)) + action + listed + memo
+
+
+def entry(key: bytes, position: int, is_paid: bool) -> bytes:
+    return key + u64(position + 2**63 * (not is_paid))
+
+
+def opening_entry(currency: str, count: int, cursor: int) -> bytes:
+    return currency.encode() + bytes(5) + u64(count) + u64(cursor + 2**62)
+
+
+def first_head(network: bytes, wallet: bytes) -> bytes:
+    return sha256(text("tidewater book") + network + wallet)[:20]
+
+
+def next_head(head: bytes, entry: bytes) -> bytes:
+    return sha256(head + entry)[:20]
 
 
 def outcome_code(outcome):
@@ -281,6 +325,11 @@ def settings_bytes(it):
 
 def hold_status_bytes(name, it):
     return unhex(name) + struct.pack("<?2Q", it["open"], it["height"], it["timestamp"])
+
+
+def book_bytes(it):
+    numbers = struct.pack("<3Q", it["count"], it["height"], it["timestamp"])
+    return key_of(it["wallet"]) + unhex(it["head"]) + numbers
 
 
 def root_of(inclusion):

@@ -11,6 +11,7 @@ from itertools import accumulate
 import formats
 from formats import address, key_of, outcome_code, u32, unhex
 from replay import Replay
+from state import codes
 
 RECOVERY_LIMIT_US = 10_000_000
 # What F12 of crates/client/README.md allows the Rust SDK. The others name no limit.
@@ -24,8 +25,9 @@ PASSING_REFUSALS = set(
     "wrong_key".split()
 )
 CALLS = ["submit", "lookup", "balance", "settings", "statement", "page"]
-CALLS += ["hold", "supply", "debits", "debit_page"]
+CALLS += ["hold", "supply", "debits", "debit_page", "book", "book_page"]
 KINDS = ["payments", "changes", "freezes", "governance entries", "holds", "settlements", "releases"]
+KINDS += ["notes"]
 
 # Whether a claim's signature verifies. The runs on tampered records share it.
 VERIFIED = {}
@@ -151,7 +153,7 @@ class Judge:
     @cached_property
     def replayed(self):
         """The replay of the whole log, and the outcomes that it does not agree with."""
-        replay, wrong = Replay(self.events["genesis"][0]["opening"]), []
+        replay, wrong = Replay(self.events["genesis"][0]["opening"], self.network), []
         starts, entered = [0] + [it + 1 for it in self.last_heights], 0
         for entry, transfer in zip(self.log, self.transfers, strict=True):
             position, height, now, code, _ = entry
@@ -238,11 +240,11 @@ class Judge:
         late = {it["reference"] for it in self.events["paid"] if not it["life_s"]}
         if len(late) > len(told) / 10:
             yield f"{len(late)} of {len(told)} references were not paid with --valid-for"
-        for reference, codes in told.items():
+        for reference, endings in told.items():
             times = paid[reference.encode().ljust(16, b"\0")]
             self.seen["references paid through an outbox"] += times
-            if times != 1 or 0 not in codes or not set(codes) <= {-9, 0, 4, 6}:
-                yield f"{reference} was paid {times} times, and `send` ended with {codes}"
+            if times != 1 or 0 not in endings or not set(endings) <= {-9, 0, 4, 6}:
+                yield f"{reference} was paid {times} times, and `send` ended with {endings}"
 
     def no_skipping(self):
         """P4: no gaps, time moves on, each block has the entries that were signed for it."""
@@ -445,7 +447,11 @@ class Judge:
 
     def sdks_believe_no_false_outcome(self):
         """The Python and Java SDKs believe no false receipt, "expired" or refusal."""
-        paid = Counter(it.reference for it in self.transfers if it.reference.startswith(b"SDK-"))
+        # Each bank signs an order of its own, and the loser of a race is in the log too.
+        lost = codes(duplicate_reference=True, stale_book=True)
+        outcomes = zip(self.transfers, self.log, strict=True)
+        used = (it.reference for it, entry in outcomes if entry[3] not in lost)
+        paid = Counter(it for it in used if it.startswith(b"SDK-"))
         yield from (f"{name} was paid {times} times" for name, times in paid.items() if times > 1)
         for event in self.believed("receipt"):
             at, told = self.positions.get(event["id"]), [event["position"], event["height"]]
@@ -535,7 +541,7 @@ class Judge:
 
     def lengths_implied(self):
         """Each answer about the present, with the longest log of which it is true."""
-        kinds = ["balance", "settings", "hold", "supply", "debits"]
+        kinds = ["balance", "settings", "hold", "supply", "debits", "book"]
         for event in (it for kind in kinds for it in self.honest(kind)):
             if "height=" not in event["path"]:
                 yield event, bisect_right(self.heights, event["body"]["height"])

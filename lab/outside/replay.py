@@ -1,8 +1,9 @@
-"""The rules of docs/ledger.md, one transfer after another. spending.py has those for money."""
+"""The rules of docs/ledger.md, one transfer after another. spending.py and books.py have parts."""
 
 from dataclasses import replace
 
-from formats import CHANGE, CONSENT, FREEZE, POLICY, RECOVERY_KEY, key_of, parse_policy
+from books import Books
+from formats import CHANGE, CONSENT, FREEZE, NOTE, POLICY, RECOVERY_KEY, key_of, parse_policy
 from spending import Spending
 from state import Account, State, Wallet, codes
 
@@ -10,8 +11,9 @@ from state import Account, State, Wallet, codes
 class Replay(State):
     """Each rule gives the outcomes that the documents allow, and applies the order if that is 0."""
 
-    def __init__(self, opening):
+    def __init__(self, opening, network):
         super().__init__()
+        self.books = Books(self, network)
         for wallet, currency, amount in opening:
             self.put((key_of(wallet), currency), Account(amount, exists=True))
             self.put(currency, self.get(currency) + amount)
@@ -36,11 +38,17 @@ class Replay(State):
 
     def execute(self, position, height, now, transfer):
         self.height, self.now = height, now
+        order = Spending(self, self.books, position, transfer)
         if rule := {CHANGE: self.change, FREEZE: self.freeze}.get(transfer.kind):
-            return rule(transfer.signers, transfer.action) or [0]
-        return Spending(self, transfer).execute(position) or [0]
+            failures = rule(transfer.signers, transfer.action, order.check_books)
+        elif transfer.kind == NOTE:
+            failures = order.check_every_key([]) or order.check_books()
+        else:
+            failures = order.execute()
+        self.books.enter(position, transfer, not failures)
+        return failures or [0]
 
-    def change(self, signers, action):
+    def change(self, signers, action, check_books):
         name, currency, sequence, setting = action
         wallet, account = self.get(name), self.get((name, currency))
         reserve = 0 if wallet.has_settings else self.currencies[currency][1]
@@ -48,9 +56,13 @@ class Replay(State):
             self.change_by_policy if wallet.policy or setting[0] == POLICY else self.change_by_key
         )
         failures, due, fields = rule(name, [key for _, key in signers], setting)
-        failures += codes(
-            wrong_sequence=sequence != due,
-            insufficient_funds=account.amount - account.locked < reserve,
+        failures = (
+            failures
+            or check_books()
+            or codes(
+                wrong_sequence=sequence != due,
+                insufficient_funds=account.amount - account.locked < reserve,
+            )
         )
         if failures:
             return failures
@@ -98,13 +110,17 @@ class Replay(State):
             due = wallet.recovery_sequence if wallet.recovery_key else due
         return failures, due, fields | {"recovery_sequence": wallet.sequence + 1}
 
-    def freeze(self, signers, action):
+    def freeze(self, signers, action, check_books):
         name, currency, sequence, frozen = action
         account, issuer = self.get((name, currency)), self.currencies[currency][0]
-        if failures := codes(
-            wrong_key=signers != [(issuer, self.get(issuer).signing_key)],
-            no_account=not account.exists,
-            wrong_sequence=sequence != account.freeze_sequence,
+        is_wrong = signers != [(issuer, self.get(issuer).signing_key)]
+        if (
+            failures := codes(wrong_key=is_wrong)
+            or check_books()
+            or codes(
+                no_account=not account.exists,
+                wrong_sequence=sequence != account.freeze_sequence,
+            )
         ):
             return failures
         changed = replace(account, frozen=frozen == b"\1", freeze_sequence=sequence + 1)

@@ -7,6 +7,7 @@ written after reading the ledger's source, so they could share a mistake with it
 from collections.abc import Sequence
 from dataclasses import replace
 
+from books import Books
 from formats import HOLD, PAY, Leg, Terms, Transfer
 from state import DAY_US, Account, AccountName, ClaimName, Hold, State, Wallet, codes
 
@@ -16,8 +17,8 @@ NEVER_KEPT = codes(wrong_key=True, approval_required=True, duplicate_reference=T
 class Spending:
     """Collects one order's effects, which reach the state together or not at all."""
 
-    def __init__(self, state: State, transfer: Transfer) -> None:
-        self.state, self.transfer = state, transfer
+    def __init__(self, state: State, books: Books, position: int, transfer: Transfer) -> None:
+        self.state, self.books, self.position, self.transfer = state, books, position, transfer
         self.legs: Sequence[Leg] = transfer.legs()
         self.sources = [it[0] for it in self.legs]
         self.accounts: dict[AccountName, Account] = {}
@@ -27,7 +28,8 @@ class Spending:
         self.claimed: list[ClaimName] = []
         self.opened = state.opened.copy()
 
-    def execute(self, position: int) -> list[int]:
+    def execute(self) -> list[int]:
+        position = self.position
         if failures := self.spend() if self.transfer.kind in (PAY, HOLD) else self.resolve():
             return self.keep_rejection(position, failures[:1])
         state = self.state
@@ -51,6 +53,17 @@ class Spending:
         it = self.state.get(wallet)
         return set() < self.keys(wallet) <= set(it.policy.keys if it.policy else [it.signing_key])
 
+    def check_every_key(self, legs: Sequence[Leg]) -> list[int]:
+        """B3: an order with claims has no wrong key at all."""
+        for wallet, _ in self.transfer.signers if self.transfer.claims else []:
+            if not self.has_signed(wallet):
+                naming = (index for index, it in enumerate(legs) if wallet in it[:2])
+                return codes(next(naming, 0), wrong_key=True)
+        return []
+
+    def check_books(self) -> list[int]:
+        return self.books.check(self.position, self.transfer)
+
     def named_payers(self) -> set[bytes] | None:
         """The payers that a claiming order names, which may be none. None if it claims nothing."""
         count = self.transfer.claim_count()
@@ -63,10 +76,14 @@ class Spending:
         self.claimed.append(name)
         return not self.state.is_claimed(*name)
 
+    def claim_by_deadline(self, wallet: bytes, *name: object) -> bool:
+        """B6: a wallet with a book takes no such claim."""
+        return self.claim(*name, wallet, self.transfer.reference) and wallet not in self.books.open
+
     def claim_for_group(self) -> bool:
         wallet, key = self.transfer.signers[-1]
         is_party = key == self.transfer.signers[0][0] or any(key in it[:2] for it in self.legs)
-        return wallet != key or is_party or self.claim("group", key, self.transfer.reference)
+        return wallet != key or is_party or self.claim_by_deadline(key, "group")
 
     def claim_reference(self) -> list[int]:
         if (named := self.named_payers()) is None:
@@ -74,7 +91,7 @@ class Spending:
         origins = set(self.sources) - {it[1] for it in self.legs if it[0] != it[1]}
         payers = named or ({self.sources[0], *origins} if origins else set(self.sources))
         for index, wallet in enumerate(self.sources):
-            if wallet in payers and not self.claim(wallet, self.transfer.reference):
+            if wallet in payers and not self.claim_by_deadline(wallet):
                 return codes(index, duplicate_reference=True)
         return codes(duplicate_reference=not self.claim_for_group())
 
@@ -129,10 +146,13 @@ class Spending:
     def spend(self) -> list[int]:
         terms: Terms | None = self.transfer.action[0] if self.transfer.kind == HOLD else None
         state, resolver = self.state, terms.resolver if terms else None
+        if failures := self.check_every_key(self.legs):
+            return failures
         if all(map(self.has_signed, self.sources)) and (
             failures := self.claim_reference()
             or self.refuse_a_repeat()
             or self.charge_payers(resolver)
+            or self.check_books()
         ):
             return failures
         if terms and terms.expiry < state.now:
@@ -170,7 +190,7 @@ class Spending:
 
     def resolve(self) -> list[int]:
         state, (terms, name, amounts) = self.state, self.transfer.action
-        if not self.has_signed(self.transfer.signers[0][0]):
+        if self.check_every_key([]) or not self.has_signed(self.transfer.signers[0][0]):
             return codes(wrong_key=True)
         if not state.is_open(name, state.height) or state.holds[name].terms != terms:
             return codes(no_hold=True)
@@ -180,9 +200,11 @@ class Spending:
             return failures
         if amounts and self.transfer.claim_count() is not None:
             pays = terms.resolver in (it for it, due in zip(self.sources, paid, strict=True) if due)
-            is_taken = pays and not self.claim(terms.resolver, self.transfer.reference)
+            is_taken = pays and not self.claim_by_deadline(terms.resolver)
             if is_taken or not self.claim_for_group():
                 return codes(duplicate_reference=True)
+        if failures := self.check_books():
+            return failures
         for source, _, currency, amount in self.legs:
             self.add((source, currency), amount, held=-amount)
         for index, (source, target, currency, _) in enumerate(self.legs):

@@ -1,9 +1,11 @@
 //! Times the ledger alone at the target's size: 4,000,000 wallets, and 40 s of 150,000 transfers
 //! a second with 60 s deadlines. Wallets are drawn evenly, which is the worst case for caches.
 //!
-//! `cargo run --release -p tidewater-ledger --example throughput -- AGED`
+//! `cargo run --release -p tidewater-ledger --example throughput -- AGED BOOKS`
 //!
-//! With `AGED`, there are so many more accounts, and every payee is one of those.
+//! With `AGED`, there are so many more accounts, and every payee is one of those. With `BOOKS`, every
+//! transfer claims its reference, for one of so many senders. The run then lasts 130 s, so that the
+//! window is full and is being emptied, and only its last 40 s count.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +15,9 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_ledger::{
     ExecutedBatch, ExecutedBlock, Instruction, Ledger, Malformed, Progress, Writing,
 };
-use tidewater_protocol::{Batch, Block, Parameters, Timestamp, TransferOrder, WalletId};
+use tidewater_protocol::{
+    Batch, Block, Parameters, Reference, Timestamp, Transfer, TransferOrder, WalletId,
+};
 use tidewater_testkit::{START, TestNetwork};
 
 #[global_allocator]
@@ -21,6 +25,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const WALLETS: u64 = 4_000_000;
 const BLOCKS: u32 = 800;
+const FILLING_BLOCKS: u32 = 1_800;
 const BLOCK_INTERVAL: Duration = Duration::from_millis(50);
 const BATCHES_PER_BLOCK: u32 = 50;
 const TRANSFERS_PER_BATCH: u32 = 150;
@@ -49,15 +54,25 @@ fn aged_wallet(number: u64) -> WalletId {
     )
 }
 
-fn random_batch(network: &TestNetwork, aged: u64, now: Timestamp, random: &mut impl Rng) -> Batch {
+fn random_batch(
+    (network, ledger): (&TestNetwork, &Ledger),
+    [aged, books]: [u64; 2],
+    now: Timestamp,
+    random: &mut impl Rng,
+) -> Batch {
     let transfer = |_| {
         let order = network.order(random.random_range(0..WALLETS), random.random_range(1..1_000));
         let payee = if aged > 0 { aged_wallet(random.random_range(0..aged)) } else { order.payee };
         let (deadline, memo) = (now + Duration::from_secs(60), vec![7; 317]);
-        network.sign(
-            random.random_range(0..WALLETS),
-            &TransferOrder { payee, deadline, memo, ..order },
-        )
+        let reference = Reference(random.random());
+        let order = TransferOrder { payee, reference, deadline, memo, ..order };
+        if books == 0 {
+            return network.sign(random.random_range(0..WALLETS), &order);
+        }
+        let sender = network.wallet(random.random_range(0..books));
+        let head = ledger.book(sender, ledger.head().height).expect("it is the head").status.head;
+        let bytes = order.claiming_bytes(sender, head, &[]).expect("the memo fits");
+        Transfer::assemble(bytes, &[1; 64]).expect("the layout is sound")
     };
     network.batch(0, now, &(0..TRANSFERS_PER_BATCH).map(transfer).collect::<Vec<_>>())
 }
@@ -78,14 +93,18 @@ fn execute(ledger: &mut Ledger, block: &Block, batches: &[Batch], spent: &mut Sp
         ledger.sealed_by(block).into_iter().flat_map(|ids| ids.sorted()).count()
     });
     ledger.finish_block(*ExecutedBlock::new(block, first_position, executed).results());
-    ledger.finalize();
+    timed(&mut spent.applying, || {
+        std::hint::black_box(ledger.book_pages(block));
+        ledger.finalize();
+    });
 }
 
 fn main() -> Result<(), Malformed> {
     let network = TestNetwork::with(4, WALLETS, Parameters::for_committee_of(4));
     let started = Instant::now();
-    let accounts: u64 =
-        std::env::args().nth(1).map_or(0, |it| it.parse().expect("AGED is a number"));
+    let argument =
+        |place| std::env::args().nth(place).map_or(0, |it| it.parse().expect("it is a number"));
+    let [accounts, books]: [u64; 2] = [1, 2].map(argument);
     let aged = accounts / network.committee.currencies().len() as u64;
     let ledger = Ledger::new(&network.committee, &network.opening_balances);
     let mut ledger =
@@ -94,9 +113,14 @@ fn main() -> Result<(), Malformed> {
 
     let (mut random, mut spent) = (ChaCha8Rng::seed_from_u64(1), Spent::default());
     let (mut tip, mut slowest) = (network.committee.root(), Duration::ZERO);
-    for now in (0..BLOCKS).map(|number| START + BLOCK_INTERVAL * number) {
+    let filling = if books > 0 { FILLING_BLOCKS } else { 0 };
+    for number in 0..filling + BLOCKS {
+        if number == filling {
+            spent = Spent::default();
+        }
+        let now = START + BLOCK_INTERVAL * number;
         let batches: Vec<_> = (0..BATCHES_PER_BLOCK)
-            .map(|_| random_batch(&network, aged, now, &mut random))
+            .map(|_| random_batch((&network, &ledger), [aged, books], now, &mut random))
             .collect();
         let block = network.block(tip, now, &batches);
         let started = Instant::now();

@@ -153,6 +153,6 @@ mod tests {
 
     #[test]
     fn the_sizes_are_those_that_the_memory_plan_counts_on() {
-        assert_eq!([size_of::<Row>(), size_of::<Book>(), size_of::<Addition>()], [21, 64, 112]);
+        assert_eq!([size_of::<Row>(), size_of::<Book>(), size_of::<Addition>()], [25, 64, 112]);
     }
 }

@@ -26,24 +26,25 @@ const SPARE_ROWS: u64 = 1 << 14;
 /// The places of this many rows are fetched from memory at once.
 const ROWS_AT_ONCE: usize = 32;
 
-/// A key or a head of one book. Its bytes are the book's number, its kind, and 16 more.
+/// A key or a head of one book. Its bytes are the book's number, its kind, and the head or the key with zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Row {
     book: [u8; 4],
     is_head: bool,
-    bytes: [u8; 16],
+    bytes: [u8; 20],
 }
 
 impl Row {
     #[inline]
     pub fn key(book: BookNumber, key: Reference) -> Self {
-        Self { book: book.to_le_bytes(), is_head: false, bytes: key.0 }
+        let mut bytes = [0; 20];
+        bytes[..16].copy_from_slice(&key.0);
+        Self { book: book.to_le_bytes(), is_head: false, bytes }
     }
 
-    /// Only a wallet's own keys can offer a false head, and matching 128 bits is beyond them too.
     #[inline]
     pub fn head(book: BookNumber, head: &Head) -> Self {
-        Self { book: book.to_le_bytes(), is_head: true, bytes: head.0.as_chunks().0[0] }
+        Self { book: book.to_le_bytes(), is_head: true, bytes: head.0 }
     }
 }
 
@@ -215,7 +216,7 @@ impl Window {
     #[inline]
     fn hash(&self, row: &Row) -> (usize, u32) {
         let owner = u64::from(u32::from_le_bytes(row.book)) << 1 | u64::from(row.is_head);
-        let hash = self.hasher.hash_one((u128::from_le_bytes(row.bytes), owner));
+        let hash = self.hasher.hash_one((u128::from_le_bytes(row.bytes.as_chunks().0[0]), owner));
         ((hash >> 32) as usize % SHARDS, hash as u32)
     }
 }

@@ -301,11 +301,11 @@ mod tests {
         let (mut claimed, mut counts) =
             (crate::Claimed::default(), std::collections::BTreeMap::new());
         let mut repeats = 0;
-        for payment in workload.payments(4) {
+        for (index, payment) in workload.payments(4).enumerate() {
             let Some(claim) = payment.claim else { continue };
             *counts.entry(payment.from).or_insert(0) += 1;
-            let first = claimed.terms(payment.from, claim, || (payment.at_us, payment.amount));
-            assert_eq!((first.0 < payment.at_us, first.1), (claim.is_repeat, payment.amount));
+            let first = claimed.terms(payment.from, claim, || (index, payment.amount));
+            assert_eq!((first.0 < index, first.1), (claim.is_repeat, payment.amount));
             repeats += usize::from(claim.is_repeat);
         }
         assert_near(counts.values().sum(), 200_000.0);

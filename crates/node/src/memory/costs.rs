@@ -34,7 +34,7 @@ const ID_BYTES: u64 = 45 + 8;
 const CLAIM_BYTES: u64 = 16 + 21;
 const ENDED_CLAIM_S: u64 = 15;
 /// A key and a replaced head in the books' window, and their index. A transfer has no more for each of its weight.
-const WINDOW_BYTES: u64 = 2 * (21 + 21);
+const WINDOW_BYTES: u64 = 2 * (25 + 21);
 /// What the undo log holds of a book, in a list that is at least half full.
 const ADDITION_BYTES: u64 = 2 * 112;
 /// The most that the undo log holds of a transfer, which is for one under a daily limit. It is kept

@@ -1,4 +1,4 @@
-//! A checkpoint, with any layout and contents: keys, accounts, settings, holds, ids and claims.
+//! A checkpoint, with any layout and contents: keys, accounts, settings, holds, books, ids, claims and the window.
 //!
 //! If they load, the ledger is written and loaded again, and must then be written with the same
 //! bytes. Audits compare ledgers in that way.

@@ -10,10 +10,10 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_checker::{Entry, Log, Record, judge};
 use tidewater_ledger::{Instruction, Ledger};
 use tidewater_protocol::{
-    AddedParameter, Currency, Digest, Height, KeptPieces, Parameters, PieceSet, Position, Ready,
-    Transfer, codec,
+    AddedParameter, Currency, Digest, Height, KeptPieces, Outcome, Parameters, PieceSet, Position,
+    Ready, Transfer, codec,
 };
-use tidewater_testkit::{Outlook, START, TestNetwork, Treasurers, stand_in};
+use tidewater_testkit::{Claimants, Outlook, START, TestNetwork, Treasurers, stand_in};
 
 pub(super) static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
     TestNetwork::with(
@@ -50,18 +50,35 @@ pub fn examples() -> Vec<Vec<u8>> {
         };
         codec::encode(&Vec::from_iter((0..6).map(order)))
     };
+    let with_claims = |seed| {
+        let (numbers, deadline) = ([0, 1, 2], NETWORK.order(0, 1).deadline);
+        let wallets = numbers.map(|it| NETWORK.wallet(it));
+        let head = |wallet| ledger.book(wallet, Height(0)).expect("the head").status.head;
+        let mut treasurers = Treasurers::new(&NETWORK.committee, wallets, seed);
+        let mut claimants = Claimants::new(wallets, seed);
+        let order = |_| {
+            let rework = |order: &mut _| claimants.rework(order, &head, &settings);
+            NETWORK.sign_among(&numbers, &treasurers.draw_and(&outlook, deadline, rework))
+        };
+        codec::encode(&Vec::from_iter((0..6).map(order)))
+    };
     let (member, deadline) = (&NETWORK.genesis.validators[0], NETWORK.order(0, 1).deadline);
     let ready = Ready { subject: Digest::default(), is_history_whole: true };
     let kept = KeptPieces::new(PieceSet::from_iter(0..100), 1, &[Digest::default()]);
     let declarations =
         vec![NETWORK.declaration(member, ready, deadline), NETWORK.keeps(member, kept, deadline)];
     let orders = (0..12).map(&mut example).chain((0..12).map(with_holds));
-    orders.chain([codec::encode(&declarations)]).collect()
+    orders.chain([codec::encode(&declarations)]).chain((12..30).map(with_claims)).collect()
 }
 
 /// Reads every field, and signs in every place.
 fn sign(transfer: &Transfer) -> Transfer {
     assert!(transfer.legs().count().max(transfer.signers().len()) <= transfer.weight());
+    assert!(transfer.claims().count() <= transfer.weight());
+    _ = (
+        transfer.reference_text(),
+        transfer.book_entries(transfer.sender(), Position(0), Outcome::Applied),
+    );
     _ = (transfer.sender(), transfer.reference(), transfer.memo(), Instruction::from(transfer));
     transfer.signers().fold(transfer.clone(), |signed, signer| {
         let signature = stand_in::transfer_signature(signer.key, transfer.signed_bytes());

@@ -163,6 +163,17 @@ fn b1_only_the_heads_between_blocks_can_be_claimed() {
 }
 
 #[test]
+fn b1_every_byte_of_a_head_counts() {
+    let mut it = Council::of(4);
+    let replaced = it.head(ALICE);
+    for (head, byte) in [replaced, it.open(ALICE)].into_iter().flat_map(|it| [(it, 0), (it, 19)]) {
+        let mut spoilt = head;
+        spoilt.0[byte] ^= 1;
+        assert_eq!(it.alice_pays(spoilt, 1), Err(StaleBook));
+    }
+}
+
+#[test]
 fn b2_a_group_wallet_that_only_claims_lets_two_wallets_pay_a_key_once() {
     let mut it = Council::of(4);
     let heads = [ALICE, PROVIDER, GROUP].map(|wallet| it.head(wallet));
@@ -364,6 +375,30 @@ fn b5_one_reference_that_is_used_a_million_times_takes_one_row() {
     // Once their ids have expired, the window is nearly all of a checkpoint.
     it.wait(60_000);
     assert!(it.books.snapshot(|_| {}).files().map(|it| it.len()).sum::<usize>() < 10_000);
+}
+
+/// The memory plan counts on this. Junk that fails its claims adds nothing to an open book.
+#[test]
+fn b5_junk_adds_at_most_two_rows_for_each_of_its_weight() {
+    const ROW_BYTES: usize = 25;
+    let mut it = Council::of(4);
+    let signers = Vec::from_iter((0..8).map(|it| (it, it)));
+    let heads = Vec::from_iter((0..8).map(|wallet| it.open(wallet)));
+    let junk = |it: &Council, head: &dyn Fn(u8) -> Head, byte| {
+        let claims = Vec::from_iter((0..8).map(|signer| (signer, head(signer), byte)));
+        it.with_claims(&signers, it.to_bob(&[ALICE], u64::MAX), &claims)
+    };
+    let window_bytes = |it: &mut Council| it.books.snapshot(|_| {}).files().last().unwrap().len();
+    let before = window_bytes(&mut it);
+    assert_eq!(it.execute(junk(&it, &|_| Head([7; 20]), 1)), Err(StaleBook));
+    assert_eq!(
+        it.execute(junk(&it, &|it| heads[usize::from(it)], u8::MAX)),
+        Err(DuplicateReference)
+    );
+    assert_eq!(window_bytes(&mut it), before);
+    let worst = junk(&it, &|it| heads[usize::from(it)], 1);
+    assert_eq!((worst.weight(), it.execute(worst)), (8, Err(InsufficientFunds)));
+    assert_eq!((window_bytes(&mut it) - before) / ROW_BYTES, 2 * 8);
 }
 
 #[test]
