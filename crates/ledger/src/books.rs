@@ -17,6 +17,7 @@ use crate::window::{Row, Window};
 pub type BookNumber = RowNumber;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[repr(C)]
 pub(crate) struct Book {
     wallet: WalletHash,
     pub head: Head,
@@ -138,7 +139,8 @@ impl Books {
         for (wallet, key, head) in keys {
             if let Some(number) = self.table.guess(&wallet) {
                 let book = &self.table[number];
-                prefetch(&book.count);
+                // A book lies across two lines of the cache.
+                prefetch(&book.wallet);
                 prefetch(&book.addition);
                 self.window.warm(&Row::key(number, key));
                 head.into_iter().for_each(|head| self.window.warm(&Row::head(number, head)));

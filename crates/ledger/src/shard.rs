@@ -105,8 +105,10 @@ impl Shard {
             && !line.is_full()
             && let Some(slot) = line.rows.iter().position(|&it| it == row)
         {
-            line.hashes.copy_within(slot + 1.., slot);
-            line.rows.copy_within(slot + 1.., slot);
+            for place in 0..SLOTS - 1 {
+                let from = place + usize::from(place >= slot);
+                (line.hashes[place], line.rows[place]) = (line.hashes[from], line.rows[from]);
+            }
             self.len -= 1;
             return;
         }
