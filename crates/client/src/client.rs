@@ -68,7 +68,7 @@ impl Client {
     /// is safe and gives the same outcome.
     pub async fn submit(&self, transfer: Transfer) -> Result<Verified<Receipt>, SubmitError> {
         self.note_sent(&transfer);
-        self.submit_unless_busy(transfer).await
+        self.submit_unnoted(transfer).await
     }
 
     /// The caller may stop waiting or crash, and ask by the bare id.
@@ -79,20 +79,7 @@ impl Client {
         }
     }
 
-    /// For an outbox, which could pass "busy" on only after the deadline, and so tries until then.
     pub(crate) async fn submit_unnoted(
-        &self,
-        transfer: Transfer,
-    ) -> Result<Verified<Receipt>, SubmitError> {
-        loop {
-            match self.submit_unless_busy(transfer.clone()).await {
-                Err(SubmitError::Refused(Refusal { reason: Reason::Busy, .. })) => {}
-                ending => return ending,
-            }
-        }
-    }
-
-    async fn submit_unless_busy(
         &self,
         transfer: Transfer,
     ) -> Result<Verified<Receipt>, SubmitError> {

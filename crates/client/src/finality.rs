@@ -1,7 +1,7 @@
-//! Which answers are final: a refusal for its transfer, and a receipt for its reference.
+//! When a refusal is final for its transfer, and which entries of the log count as debits.
 
 use tidewater_protocol::{
-    Currency, Height, Outcome, Receipt, Rejection, Transfer, Verified, WalletId,
+    Currency, Height, Outcome, Receipt, Transfer, Verified, WalletId,
 };
 
 use crate::{Client, Network, Refusal, SubmitError};
@@ -21,19 +21,6 @@ impl Client {
             Err(SubmitError::Expired(_)) => Err(SubmitError::Refused(refusal)),
             other => other,
         }
-    }
-
-    /// Whether no outbox will carry out this order again, even if the one that made it is lost. That
-    /// is so if it was applied, if the ledger has kept its rejection (E33), or if its hold is gone.
-    pub fn uses_up_reference(&self, transfer: &Transfer, receipt: &Receipt) -> bool {
-        let outcome @ Outcome::Rejected { reason, .. } = receipt.entry().outcome else {
-            return true;
-        };
-        (transfer.resolves() && matches!(reason, Rejection::NoHold | Rejection::HoldExpired))
-            || !self
-                .network()
-                .debited_by(transfer, outcome, receipt.results.statement.height)
-                .is_empty()
     }
 }
 

@@ -20,15 +20,15 @@
 //! # Ok(()) }
 //! ```
 //!
-//! An [`Outbox`] does that saving for you. [`Client::draft`] makes a payment of several legs, and
+//! An [`Outbox`] needs no such saving: it pays each reference once. [`Client::draft`] makes a payment of several legs, and
 //! [`Client::pipeline`] carries many transfers at once. [`Client::hold`] reserves money,
 //! [`with_keys`] chooses the approvers, a [`Signer`] keeps a key in an HSM, and a [`Proof`] is for
 //! a regulator.
 
+mod book;
 mod client;
 mod config;
 mod connection;
-mod debits;
 mod detour;
 pub mod dispatch;
 mod dissent;
@@ -46,9 +46,7 @@ mod lookups;
 mod network;
 mod orders;
 mod outbox;
-mod outbox_storage;
 mod owed;
-mod paid_file;
 mod passes;
 mod pipeline;
 mod proof;
@@ -61,19 +59,17 @@ mod signer;
 mod statement;
 mod validator;
 mod waits;
-mod witnessed;
 
+pub use book::{Book, Search};
 pub use client::Client;
 pub use config::{ClientConfig, Endpoint};
-pub use debits::{Need, Reading as DebitReading};
 pub use durable::sync_name;
 pub use error::{ConfigError, Failure, ReadError, SubmitError};
 pub use full_id::FullId;
 pub use holds::Hold;
 pub use network::{Network, Trust};
 pub use orders::{unsigned, with_keys};
-pub use outbox::{Outbox, OutboxError, Stored};
-pub use outbox_storage::{Cursor, Cursors, Filed, OutboxStorage, Stretch};
+pub use outbox::{EarlierOrder, Outbox, OutboxAnswer, OutboxError, Scope, Stored, Used};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use proof::{Proof, ProofError, Proven};
 pub use reads::{

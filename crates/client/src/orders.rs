@@ -24,6 +24,11 @@ impl Client {
         }
     }
 
+    /// A note, which uses up a key and pays nothing. Give it to an [`Outbox`](crate::Outbox), which adds its claim.
+    pub async fn note(&self, signer: Signatory, key: Reference, memo: Vec<u8>) -> Order {
+        Order { reference: key, memo, ..self.order_for(vec![signer], Action::Note).await }
+    }
+
     pub(crate) async fn deadline(&self) -> Timestamp {
         // In this order, since asking for the time may bring news of a lower limit (G14).
         let now = self.now().await;

@@ -51,6 +51,12 @@ impl Client {
         self.directory().passes.own_wallets.read().contains(&wallet)
     }
 
+    /// The key that was given to [`Self::read_with`].
+    pub(crate) fn reading_key(&self, wallet: WalletId) -> Option<Signer> {
+        let sources = self.directory().passes.sources.lock();
+        Some(sources.get(&Scope::Wallet(wallet))?.renewal.as_ref()?.signer.clone())
+    }
+
     pub(crate) fn has_pass_for(&self, wallet: WalletId) -> bool {
         self.directory().passes.covering(&[wallet], self.network().committee().network()).is_some()
     }

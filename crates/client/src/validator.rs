@@ -15,7 +15,7 @@ use tidewater_protocol::{
     ValidatorIndex, ValidatorPublicKey, check_inclusions,
 };
 use tidewater_rpc::{
-    Answer, BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage, BookQuery, RecordsQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord,
     Lookup, NodeStatus, Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
     proto,
 };
@@ -175,6 +175,39 @@ impl Validator {
         Ok(answer)
     }
 
+    /// What it says the head of a wallet's book is.
+    pub async fn book(&self, query: BookQuery) -> Result<BookAnswer, ReadError> {
+        let connection = &self.connection;
+        let request = self.request_as(&[query.wallet], query.into());
+        let answer = BookAnswer::decode(&query, connection.call(connection.stub()?.get_book(request)).await?)?;
+        let height = answer.status.height;
+        expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
+        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
+        self.check_share(answer.status, answer.share).await?;
+        Ok(answer)
+    }
+
+    /// A page of a wallet's book. Nothing in it is verified here: it must hash to a proven head.
+    pub async fn book_entries(&self, query: BookEntriesQuery) -> Result<BookPage, ReadError> {
+        let connection = &self.connection;
+        let request = self.request_as(&[query.wallet], query.into());
+        Ok(connection.call(connection.stub()?.get_book_entries(request)).await?.try_into()?)
+    }
+
+    /// The records at the first few of these positions of a wallet's book.
+    pub async fn records(&self, query: RecordsQuery) -> Result<Vec<LogRecord>, ReadError> {
+        let connection = &self.connection;
+        let request = self.request_as(&[query.wallet], query.clone().into());
+        let page = connection.call(connection.stub()?.get_records(request)).await?;
+        let mut records: Vec<LogRecord> = page.try_into()?;
+        let positions = Vec::from_iter(records.iter().map(|it| it.position));
+        let are_as_asked = !positions.is_empty() && query.positions.starts_with(&positions);
+        expect(are_as_asked, "the positions are not the ones asked for")?;
+        self.verify_records(&mut records, query.proofs).await?;
+        self.check_signatures(&Vec::from_iter(records.iter().map(|it| it.transfer.clone())))?;
+        Ok(records)
+    }
+
     /// A page of its log.
     pub async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, ReadError> {
         let connection = &self.connection;
@@ -216,10 +249,11 @@ impl Validator {
         expect(page.records.iter().all(concerns_wallet), "a record is another wallet's")?;
         let is_applied = |record: &LogRecord| query.debits || record.outcome == Outcome::Applied;
         expect(page.records.iter().all(is_applied), "a record was rejected, and moved nothing")?;
-        // The cursor is the first position of its page. Every page must lead further back.
+        // The cursor is the first position of its page, or may be a credit's if that has only debits.
+        // Every page must lead further back.
         let positions: Vec<_> = page.records.iter().map(|record| record.position).collect();
         let is_in_place = match (positions.first(), query.cursor) {
-            (Some(&first), cursor) => cursor.is_none_or(|cursor| first == cursor),
+            (Some(&first), cursor) => cursor.is_none_or(|cursor| first == cursor || (query.debits && first < cursor)),
             (None, cursor) => cursor.is_none() && page.next_cursor.is_none(),
         };
         expect(is_in_place, "the page is not the one asked for")?;

@@ -1,59 +1,75 @@
 //! Pays each reference at most once, however often the caller crashes and repeats itself, and even
-//! if the folder is lost, restored or has a rival.
+//! if the folder is lost, restored or has a rival (docs/paying-once.md).
 //!
-//! An order is on disk before anyone signs it, and a repeat takes that order up again. A new one
-//! takes its place only when it is proven never to take effect. What other folders have paid is among
-//! the wallets' debits, which are read before anything is signed. What they pay after that, the ledger
-//! lets nobody pay again (E22). Threads and processes may share a folder, also with the other SDKs and
-//! the command line (sdk/README.md).
+//! The ledger decides. An outbox searches its copy of the wallet's [`Book`], and signs the head of what
+//! it has searched. The ledger pays only if that head is recent, and no later entry has the key. So no
+//! order is stored. Threads and processes may share a folder, also with the other SDKs and the command.
 
+mod carry;
+mod earlier;
 mod error;
-mod owners;
 mod request;
+mod search;
 mod told;
-mod vetoes;
+mod used;
+mod wallet;
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::RwLock;
 use tidewater_protocol::{
-    Action, NetworkId, Order, Outcome, Receipt, Reference, Transfer, TransferId, Verified, WalletId,
+    Order, Receipt, Reference, Rejection, Signatory, Transfer, Verified, WalletId,
 };
 
+pub use self::earlier::EarlierOrder;
 pub use self::error::OutboxError;
 use self::request::Request;
-use crate::debits::{Debits, Need, Reading};
-use crate::outbox_storage::Folder;
-use crate::{Client, LogRecord, OutboxStorage, SubmitError};
+use self::search::{Found, Query};
+pub use self::used::Used;
+use self::used::{CANCELLED, reason_of};
+use self::wallet::{BOOKS, Wallet};
+use crate::{Book, Client, SubmitError};
 
-/// More than any order's lifetime. A repeat's expiry may be off by as much.
-const BEYOND_ANY_LIFETIME: Duration = Duration::from_mins(15);
-
-/// A folder of the orders that have been made, by reference. Keep one for all your payments: clones
-/// share what has been read of the statements.
+/// Pays under the caller's references. Keep one for all your payments: clones share their copies of the books.
 ///
 /// A reference belongs to a payment's *payers*: the debited wallets that were given to
 /// [`Client::read_as`] or [`Client::pay_as`]. If there is none, every debited wallet is a payer.
 #[derive(Clone)]
 pub struct Outbox {
     client: Client,
-    storage: Arc<dyn OutboxStorage>,
-    /// Whether its transfers are noted in [`crate::sent_ids`].
-    notes_ids: bool,
-    debits: Arc<Debits>,
-    /// Other stores, whose [early](crate::Filed::is_early) and told rejections stand here too.
-    heeded: Vec<Arc<dyn OutboxStorage>>,
+    folder: Arc<Path>,
+    horizon: Option<Duration>,
+    wallets: Arc<RwLock<HashMap<WalletId, Arc<Wallet>>>>,
 }
 
-/// What an outbox holds under a reference. Only a settled transfer has its signatures.
+/// The wallets that share a key, beside an order's payers.
+#[derive(Clone, Debug, Default)]
+pub struct Scope {
+    /// Their books are searched too. That does not stop them from paying the key at the same moment.
+    pub searched: Vec<WalletId>,
+    /// This wallet claims the key too, so all that name it pay each key once among them. It is added
+    /// to the order's signers.
+    pub group: Option<Signatory>,
+}
+
+/// What has come of an order under its key.
+#[derive(Clone, Debug)]
+pub enum OutboxAnswer {
+    /// Final. It may be another order's.
+    Used(Used),
+    /// Not paid so far, or not known: keep the key. A receipt here is a rejection that has entered no book.
+    Open(Transfer, Result<Verified<Receipt>, SubmitError>),
+}
+
+/// What [`Outbox::store`] has found.
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "there is one at a time")]
 pub enum Stored {
-    /// The order that was just given.
+    /// The order with its claims, and without signatures.
     New(Transfer),
-    /// The same order from an earlier call. It may still take effect.
-    Open(Transfer),
     /// The same order from an earlier call or another outbox, with its receipt.
     Settled(Transfer, Verified<Receipt>),
 }
@@ -61,157 +77,158 @@ pub enum Stored {
 impl Stored {
     /// The transfer, whatever has become of it.
     pub fn into_transfer(self) -> Transfer {
-        let (Self::New(transfer) | Self::Open(transfer) | Self::Settled(transfer, _)) = self;
+        let (Self::New(transfer) | Self::Settled(transfer, _)) = self;
         transfer
-    }
-
-    fn transfer(&self) -> &Transfer {
-        let (Self::New(transfer) | Self::Open(transfer) | Self::Settled(transfer, _)) = self;
-        transfer
-    }
-
-    fn is_applied(&self) -> bool {
-        matches!(self, Self::Settled(_, receipt) if receipt.entry().outcome == Outcome::Applied)
     }
 }
 
-type Submitted = (Transfer, Result<Verified<Receipt>, SubmitError>);
-
 impl Outbox {
     /// The folder is made when it is first needed. The first payment from a wallet then waits until
-    /// all its debits have been read.
+    /// its whole book has been read.
     pub fn new(client: Client, folder: impl Into<PathBuf>) -> Self {
-        let folder = Folder::new(folder.into(), client.network().committee().network());
-        Self { notes_ids: true, ..Self::with_storage(client, Arc::new(folder)) }
+        Self { client, folder: folder.into().into(), horizon: None, wallets: Arc::default() }
     }
 
-    /// An outbox in a database. Like a pipeline, it notes nothing in [`crate::sent_ids`].
-    pub fn with_storage(client: Client, storage: Arc<dyn OutboxStorage>) -> Self {
-        let debits = Debits::new(client.clone(), storage.clone(), None).into();
-        Self { client, storage, notes_ids: false, debits, heeded: Vec::new() }
-    }
-
-    /// Reads and remembers only the debits of this last stretch of time, which bounds its memory.
-    /// An older reference is paid again if its order is not in this storage.
+    /// With an empty folder, it reads only this last stretch of a book. An older reference is then paid again.
     pub fn with_horizon(self, horizon: Duration) -> Self {
-        let debits = Debits::new(self.client.clone(), self.storage.clone(), Some(horizon)).into();
-        Self { debits, ..self }
+        Self { horizon: Some(horizon), wallets: Arc::default(), ..self }
     }
 
-    /// Lets the other's [early](crate::Filed::is_early) rejections stand, which the ledger has not kept.
-    pub fn heeding(mut self, other: Self) -> Self {
-        self.heeded.push(other.storage);
-        self
+    /// Its copy of a wallet's book.
+    pub fn book(&self, wallet: WalletId) -> Book {
+        self.wallet(wallet).book.clone()
     }
 
-    /// Takes verified records, as a [`Follower`](crate::Follower) gives them. An outbox that has seen
-    /// all of a wallet's new debits need not read its statements.
-    pub fn witness(&self, records: &[LogRecord]) {
-        self.debits
-            .witness(records.iter().filter_map(|it| Some((&it.transfer, it.receipt.as_ref()?))));
-    }
-
-    /// Stores the debits that it has seen. Call it now and then, and no payment waits for that.
-    pub async fn catch_up(&self) -> Result<(), OutboxError> {
-        self.debits.store_witnessed().await
-    }
-
-    /// The transfer by which any outbox has used up this reference, as of `moment`. It may be a rejection (E33).
-    pub async fn paid(
-        &self,
-        wallet: WalletId,
-        reference: Reference,
-        moment: Instant,
-    ) -> Result<Option<TransferId>, OutboxError> {
-        let patience = self.client.directory().config.read_timeout;
-        self.debits.find(wallet, reference, Need::After(moment), patience).await
-    }
-
-    /// Stores all of the wallet's debits, up to the present.
-    pub async fn read_debits(&self, wallet: WalletId) -> Result<Arc<Reading>, OutboxError> {
-        let patience = self.client.directory().config.read_timeout;
-        self.debits.read_for(wallet, Need::After(Instant::now()), patience).await
-    }
-
-    /// Whether one order is a repeat of the other, if they have the same reference. A repeat gives a
-    /// hold the same expiry, or counts the same life from a later moment. Any order repeats a
-    /// [veto](Self::keep_early_rejections).
-    pub fn is_repeat(one: &Transfer, other: &Transfer) -> bool {
-        let (mut action, other_action) = (one.action(), other.action());
-        if let (Ok(Action::Hold { terms }), Ok(Action::Hold { terms: others })) =
-            (&mut action, &other_action)
-        {
-            let [life, other_life] =
-                [terms.expiry.since(one.deadline()), others.expiry.since(other.deadline())];
-            let gap = Duration::from_micros(terms.expiry.0.abs_diff(others.expiry.0));
-            if gap.min(life.abs_diff(other_life)) <= BEYOND_ANY_LIFETIME {
-                terms.expiry = others.expiry;
-            }
-        }
-        (action == other_action && one.memo() == other.memo()) || vetoes::is_veto(one)
-    }
-
-    /// Whether `path` is named like a file of an outbox. To replace one is to pay its reference again.
+    /// Whether `path` is named like a file in which an outbox keeps final answers.
     pub fn owns(path: &Path) -> bool {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
-        matches!(
-            name.split(['-', '.']).collect::<Vec<_>>()[..],
-            [network, wallet, _reference, attempt] if network.parse::<NetworkId>().is_ok()
-                && wallet.parse::<WalletId>().is_ok()
-                && attempt.parse::<u32>().is_ok()
-        )
+        let is_in_books = path.parent().is_some_and(|it| it.ends_with(BOOKS));
+        earlier::is_earlier_file(path) || (is_in_books && path.extension().is_some_and(|it| it == "told"))
     }
 
     /// Submits the order, or gives the outcome that its reference already has, with the transfer
-    /// that had it. `sign` adds every signature, also those of other parties. If it fails, a party
-    /// may still hold a complete copy, so the payment has not failed until it has expired.
+    /// that had it. `sign` adds every signature, also those of other parties. It is called again if
+    /// its order has gone stale.
     ///
-    /// A receipt is final for the reference. After an expiry or a refusal the transfer can no longer
-    /// take effect, and nobody had paid the reference: call again with the same one.
+    /// A receipt is final for the reference. An expiry or a refusal only means that nobody has paid it
+    /// so far: call again with the same one, or [cancel](Self::cancel) it.
     pub async fn submit<E: From<OutboxError>>(
         &self,
         order: &Order,
         sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
-    ) -> Result<Submitted, E> {
-        let mut request = Request::new(self, order).await?;
-        let error = loop {
-            let stored = match request.take_up().await {
-                Ok(Stored::Settled(transfer, receipt)) => {
-                    return Ok(request.tell((transfer, Ok(receipt))).await?);
-                }
-                Ok(open) => open,
-                Err(error) => break error,
-            };
-            let signed = sign(stored.transfer()).await?;
-            if signed.id() != stored.transfer().id() {
-                return Err(OutboxError::Swapped.into());
+    ) -> Result<(Transfer, Result<Verified<Receipt>, SubmitError>), E> {
+        let has_ended = |it: &Receipt| matches!(reason_of(it), Some(Rejection::NoHold | Rejection::HoldExpired));
+        match self.answer(order, &Scope::default(), true, sign).await? {
+            OutboxAnswer::Used(used) => Ok(used.answer_to(order).map(|(sent, it)| (sent, Ok(it)))?),
+            OutboxAnswer::Open(sent, Ok(it)) if !(sent.resolves() && has_ended(&it)) => {
+                Err(OutboxError::Unpaid((sent, it).into()).into())
             }
-            if self.notes_ids {
-                self.client.note_sent(&signed);
-            }
-            let result = self.client.submit_unnoted(signed.clone()).await;
-            match request.conclude((signed, result), matches!(stored, Stored::New(_))).await {
-                Ok(Some(answer)) => return Ok(request.tell(answer).await?),
-                Ok(None) => {}
-                Err(error) => break error,
-            }
-        };
-        let OutboxError::Unchecked(cause) = error else { return Err(error.into()) };
-        tracing::warn!(%cause, "cannot learn whether a reference has been paid");
-        let unknown = SubmitError::Unknown(request.attempt.id());
-        Ok((request.attempt, Err(unknown)))
+            OutboxAnswer::Open(sent, result) => Ok((sent, result)),
+        }
     }
 
-    /// The order to sign under this reference, for parties that sign and submit by themselves. Unless
-    /// it is then applied, call this again to learn what that means for the reference.
-    ///
-    /// If the stored order has other keys or payers, this waits until that has expired.
-    pub async fn store(&self, order: &Order) -> Result<Stored, OutboxError> {
-        let mut request = Request::new(self, order).await?;
-        let stored = request.take_up().await?;
-        if let Stored::Settled(transfer, receipt) = stored.clone() {
-            _ = request.tell((transfer, Ok(receipt))).await?;
+    /// As [`Self::submit`], for keys that several wallets share. It leaves it to the caller to compare the
+    /// contents. Like a pipeline, it notes nothing in [`crate::sent_ids`].
+    pub async fn pay<E: From<OutboxError>>(
+        &self,
+        order: &Order,
+        scope: &Scope,
+        sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
+    ) -> Result<OutboxAnswer, E> {
+        self.answer(order, scope, false, sign).await
+    }
+
+    async fn answer<E: From<OutboxError>>(
+        &self,
+        order: &Order,
+        scope: &Scope,
+        notes_ids: bool,
+        sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
+    ) -> Result<OutboxAnswer, E> {
+        let mut request = Request::new(self, order, scope).await?;
+        request.notes_ids = notes_ids;
+        match request.prepare().await {
+            Ok(()) => request.run(&sign).await,
+            Err(error) => Ok(request.unknown(None, error)?),
         }
-        Ok(stored)
+    }
+
+    /// Uses up the key with a note, so that nothing will ever be paid under it. If a payment came first,
+    /// it gives that instead. Any one of the wallet's keys may sign.
+    pub async fn cancel<E: From<OutboxError>>(
+        &self,
+        signer: Signatory,
+        key: Reference,
+        scope: &Scope,
+        sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
+    ) -> Result<OutboxAnswer, E> {
+        self.pay(&self.client.note(signer, key, CANCELLED.into()).await, scope, sign).await
+    }
+
+    /// The order to sign under this reference, for parties that sign and submit by themselves. Each
+    /// call gives another, and the ledger pays at most one of them. Unless it is applied, call this
+    /// again to learn what that means for the reference.
+    pub async fn store(&self, order: &Order) -> Result<Stored, OutboxError> {
+        let mut request = Request::new(self, order, &Scope::default()).await?;
+        request.prepare().await?;
+        match request.find_or_draft().await? {
+            Ok(used) => used.answer_to(order).map(|(sent, receipt)| Stored::Settled(sent, receipt)),
+            Err(draft) => Ok(Stored::New(draft)),
+        }
+    }
+
+    /// What has used up the key in any of these wallets so far. It sends nothing.
+    pub async fn find(&self, wallets: &[WalletId], key: Reference) -> Result<Option<Used>, OutboxError> {
+        self.find_since(wallets, key, Instant::now()).await
+    }
+
+    /// The same as of a moment that has passed, so that one catch-up serves many keys.
+    pub async fn find_since(
+        &self,
+        wallets: &[WalletId],
+        key: Reference,
+        moment: Instant,
+    ) -> Result<Option<Used>, OutboxError> {
+        let wallets = &self.wallets(wallets.iter().copied());
+        let query = Query { key, wallets, moment, is_strict: true, heeds_folder: true, at_hand: None };
+        let Found::Used(used) = self.search(query, self.read_timeout()).await? else { return Ok(None) };
+        Ok(Some(used))
+    }
+
+    /// Call this before you act on a receipt that you got in another way, as from [`Client::submit`].
+    /// If it rejects a draft of this outbox for good, that then outlasts an accepted loss.
+    pub async fn note_receipt(&self, sent: &Transfer, receipt: &Verified<Receipt>) -> Result<(), OutboxError> {
+        let (entry, used) = (receipt.entry(), Used::Settled(sent.clone(), receipt.clone()));
+        for (id, claim) in sent.claims() {
+            let is_entered = !sent.book_entries(id, entry.position, entry.outcome).is_empty();
+            let wallet = self.wallet(id);
+            // A stranger's transfer leaves no file.
+            if is_entered && wallet.has_paid_here() {
+                wallet.told.load().await?;
+                search::tell(&used, claim.key, &[wallet]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_version(&self) -> Result<(), OutboxError> {
+        let has_books = || self.client.network().committee().configuration().rules().books;
+        if !has_books() {
+            Box::pin(self.client.confirm_present()).await?;
+        }
+        has_books().then_some(()).ok_or(OutboxError::Upgrading)
+    }
+
+    fn wallet(&self, id: WalletId) -> Arc<Wallet> {
+        let known = self.wallets.read().get(&id).cloned();
+        let open = || Wallet::new(&self.client, id, &self.folder, self.horizon).into();
+        known.unwrap_or_else(|| self.wallets.write().entry(id).or_insert_with(open).clone())
+    }
+
+    fn wallets(&self, ids: impl Iterator<Item = WalletId>) -> Vec<Arc<Wallet>> {
+        ids.map(|id| self.wallet(id)).collect()
+    }
+
+    fn read_timeout(&self) -> Duration {
+        self.client.directory().config.read_timeout
     }
 }

@@ -52,8 +52,7 @@ impl Client {
     /// The ledger's time, as recent as a confirmed balance. Its signers name their epoch, so
     /// [`Self::network`] then has every currency and rule under which anybody has paid.
     pub async fn confirm_present(&self) -> Result<Timestamp, ReadError> {
-        let any = self.network().committee().currencies().first().map(|it| it.currency);
-        let balance = self.present_balance(WalletId::NOBODY, any.ok_or(ReadError::Unconfirmed)?);
+        let balance = self.present_balance(WalletId::NOBODY, self.any_currency()?);
         Ok(balance.await?.statement.timestamp)
     }
 }

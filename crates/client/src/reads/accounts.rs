@@ -151,7 +151,7 @@ impl Client {
     ///
     /// An honest validator gives its latest balance only at such a height, which is not true of its
     /// status. So f liars cannot move the (f+1)th lowest back, nor that of a quorum ahead.
-    async fn present_height(
+    pub(super) async fn present_height(
         &self,
         roster: &Roster,
         currency: Currency,
@@ -237,7 +237,7 @@ async fn confirm_settings(
     proof.await
 }
 
-async fn confirm<'a, S, Asking>(
+pub(super) async fn confirm<'a, S, Asking>(
     roster: &'a Roster,
     ask: impl Fn(&'a Validator) -> Asking,
 ) -> Result<Verified<Confirmed<S>>, ReadError>
@@ -264,7 +264,7 @@ where
     }
 }
 
-fn check_age(signed: Timestamp) -> Result<(), ReadError> {
+pub(super) fn check_age(signed: Timestamp) -> Result<(), ReadError> {
     let age = Timestamp::from(SystemTime::now()).since(signed);
     if age > MAX_AGE { Err(ReadError::Stale(age)) } else { Ok(()) }
 }

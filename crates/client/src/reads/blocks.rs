@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::{Balance, Height, Timestamp, WalletId};
+use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
 use tidewater_rpc::BalanceQuery;
 
 use super::accounts::confirm_balance;
@@ -25,25 +25,30 @@ impl Client {
 
     /// Whether it has all of these.
     pub async fn has_blocks(&self, all: Vec<(Height, Timestamp)>) -> Result<bool, ReadError> {
-        let any = self.network().committee().currencies().first().map(|it| it.currency);
-        let present = self.confirmed_balance(WalletId::NOBODY, any.ok_or(ReadError::Unconfirmed)?);
-        let present = present.await?.statement;
-        let answers = stream::iter(all).map(|block| self.leads_to(block, present));
+        let present = self.confirmed_balance(WalletId::NOBODY, self.any_currency()?);
+        let Balance { height, timestamp, .. } = present.await?.statement;
+        let answers = stream::iter(all).map(|block| self.leads_to(block, (height, timestamp)));
         answers.buffer_unordered(AT_ONCE).try_all(std::future::ready).await
     }
 
-    /// The same for one, given any balance or count that has just been confirmed.
+    /// The same for one, given the block of any statement that has just been confirmed.
     pub(crate) async fn leads_to(
         &self,
         (height, timestamp): (Height, Timestamp),
-        present: Balance,
+        present: (Height, Timestamp),
     ) -> Result<bool, ReadError> {
-        if height >= present.height && timestamp <= present.timestamp {
-            return Ok((height, timestamp) == (present.height, present.timestamp));
+        if height >= present.0 && timestamp <= present.1 {
+            return Ok((height, timestamp) == present);
         }
-        let latest = BalanceQuery::latest(WalletId::NOBODY, present.currency);
+        let latest = BalanceQuery::latest(WalletId::NOBODY, self.any_currency()?);
         let query = BalanceQuery { height: Some(height), signed: true, ..latest };
         let read = |roster: Arc<Roster>| async move { confirm_balance(&roster, query).await };
         Ok(self.in_newest_epoch(read).await?.statement.timestamp == timestamp)
+    }
+
+    /// A balance in any currency shows its block.
+    pub(super) fn any_currency(&self) -> Result<Currency, ReadError> {
+        let any = self.network().committee().currencies().first().map(|it| it.currency);
+        any.ok_or(ReadError::Unconfirmed)
     }
 }

@@ -4,6 +4,7 @@
 mod absence;
 mod accounts;
 mod blocks;
+mod book;
 mod follower;
 mod governance;
 mod hedged;
@@ -20,6 +21,7 @@ use tidewater_protocol::{
 use tidewater_rpc::{LogQuery, LogRecord, Lookup};
 
 pub use self::absence::NotInLog;
+pub(crate) use self::book::{BookCursor, earlier_entry};
 pub use self::follower::{Bookmark, Follower};
 use self::hedged::HedgedRead;
 pub(crate) use self::history::Start;

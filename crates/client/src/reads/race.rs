@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -26,7 +27,7 @@ pub(super) async fn race<'a, T, Asking>(
     directory: &Directory,
     roster: &'a Roster,
     records: &AtomicU32,
-    ask: impl Fn(&'a Validator) -> Asking,
+    ask: impl Fn(&'a Arc<Validator>) -> Asking,
 ) -> Result<T, ReadError>
 where
     Asking: Future<Output = Result<T, ReadError>>,
@@ -84,7 +85,7 @@ mod tests {
         let client = Client::new(network, ClientConfig::new(Vec::new())).unwrap();
         let (roster, records) = (client.directory().roster(), AtomicU32::new(0));
         let liar = roster.validators[0].member;
-        let ask = async |validator: &Validator| {
+        let ask = async |validator: &Arc<Validator>| {
             for _ in (0..200).filter(|_| validator.member == liar) {
                 std::thread::sleep(TURN / 20);
                 tokio::task::yield_now().await;
@@ -101,7 +102,7 @@ mod tests {
         let client = Client::new(network, ClientConfig::new(Vec::new())).unwrap();
         let (roster, records) = (client.directory().roster(), AtomicU32::new(0));
         for count in [0, 1] {
-            let ask = async |validator: &Validator| {
+            let ask = async |validator: &Arc<Validator>| {
                 (validator.index.0 == 0).then_some(()).ok_or(ReadError::Timeout)?;
                 for _ in 0..3 {
                     tokio::time::sleep(TURN * 3 / 2).await;

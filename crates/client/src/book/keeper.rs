@@ -1,0 +1,231 @@
+//! Brings a copy up to the ledger's head. Only what f+1 validators have signed, or what hashes to
+//! that, gets into it, and a copy that does not fit is read again.
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use tidewater_protocol::{BookEntry, BookStatus, Digest, Position, Timestamp, WalletId, codec};
+
+use super::copy::{Copy, Shelf};
+use super::index::{Index, Merge};
+use crate::reads::BookCursor;
+use crate::{Client, ReadError};
+
+/// So many entries are read and sorted at once: 24 MB.
+const CHUNK_ENTRIES: u64 = 1 << 20;
+
+pub(super) struct Keeper {
+    client: Client,
+    wallet: WalletId,
+    horizon: Option<Duration>,
+    shelf: Shelf,
+    copy: Copy,
+    /// Whether the folder may have a better one: at first, and when another process has replaced this one.
+    must_load: bool,
+    /// The epoch of the last catch-up. Its name tells it from one that an accepted loss has undone.
+    epoch: Option<Digest>,
+    /// It changes whenever the log may have lost entries that it had.
+    lineage: u64,
+    slow_merge: Option<Merge>,
+}
+
+impl Keeper {
+    pub fn new(client: Client, wallet: WalletId, shelf: Shelf, horizon: Option<Duration>) -> Self {
+        let (copy, (epoch, lineage, slow_merge)) = (Copy::empty(shelf.first_head), Default::default());
+        Self { client, wallet, horizon, shelf, copy, must_load: true, epoch, lineage, slow_merge }
+    }
+
+    pub fn drop_copy(&mut self) {
+        (self.copy, self.must_load) = (Copy::empty(self.shelf.first_head), false);
+    }
+
+    /// A copy at a head that is at or after every receipt that anybody held, and its lineage.
+    pub async fn catch_up(&mut self) -> Result<(Copy, u64), ReadError> {
+        loop {
+            let (epoch, status) = (self.epoch_name(), self.client.confirmed_book(self.wallet).await?);
+            if self.must_load {
+                self.load(&status).await;
+            }
+            let is_doubted = self.epoch != Some(epoch) || epoch != self.epoch_name();
+            match self.advance(self.copy.clone(), &status, is_doubted).await {
+                Ok(copy) => {
+                    let (old, is_first) = (std::mem::replace(&mut self.copy, copy), self.epoch.is_none());
+                    self.epoch = Some(epoch);
+                    // Even an empty copy shows that this folder pays for the wallet.
+                    if old.reach != self.copy.reach || (is_first && old.reach.count == 0) {
+                        self.save().await;
+                    }
+                    return Ok((self.copy.clone(), self.lineage));
+                }
+                Err(Fault::Read(error)) => return Err(error),
+                Err(Fault::Damage(error)) => {
+                    tracing::warn!(%error, wallet = %self.wallet, "reading a damaged copy of a book again");
+                    self.drop_copy();
+                }
+            }
+        }
+    }
+
+    async fn load(&mut self, status: &BookStatus) {
+        let (shelf, needed) = (self.shelf.clone(), self.oldest_needed(status));
+        if let Some(copy) = blocking(move || shelf.load()).await.filter(|it| it.reach.since <= needed) {
+            (self.copy, self.epoch) = (copy, None);
+        }
+        self.must_load = false;
+    }
+
+    async fn advance(
+        &mut self,
+        mut copy: Copy,
+        status: &BookStatus,
+        mut is_doubted: bool,
+    ) -> Result<Copy, Fault> {
+        // Those of a book that is not open change with each debit.
+        let has_only_openings = copy.reach.count <= copy.reach.openings.len() as u64;
+        let mut openings = None;
+        if copy.reach.head != status.head {
+            let fits = !has_only_openings && self.extend(&mut copy, status).await?.is_some();
+            if !fits {
+                (copy.entries, copy.reach.count) = (Index::default(), 0);
+                copy.reach.head = self.shelf.first_head;
+                openings = Some(self.extend(&mut copy, status).await?.ok_or(ReadError::Unconfirmed)?);
+                is_doubted = true;
+            }
+        }
+        if is_doubted {
+            self.lineage += 1;
+            let openings = openings.unwrap_or_else(|| copy.reach.openings.clone());
+            self.read_earlier_debits(&mut copy, openings, status).await?;
+        }
+        let (folder, mut slow_merge) = (self.shelf.folder.clone(), self.slow_merge.take());
+        // A command ends after its first catch-up, and would never finish a merge beside it.
+        let may_last = self.epoch.is_some();
+        let compacted;
+        (compacted, self.slow_merge) = blocking(move || {
+            let entries = copy.entries.compact(&folder, may_last.then_some(&mut slow_merge));
+            (entries.and_then(|()| copy.earlier.compact(&folder, None)).map(|()| copy), slow_merge)
+        })
+        .await;
+        Ok(compacted?)
+    }
+
+    /// Adds the entries up to the signed head, and gives the opening entries among them. It gives
+    /// `None` if they do not continue the copy, whose entries must then be dropped.
+    async fn extend(
+        &self,
+        copy: &mut Copy,
+        status: &BookStatus,
+    ) -> Result<Option<Vec<BookEntry>>, Fault> {
+        let (mut cursor, mut openings) = (BookCursor::from(status), Vec::new());
+        let horizon = self.horizon.filter(|_| copy.reach.count == 0).map(|_| self.oldest_needed(status));
+        let most = if horizon.is_some() { 1 } else { CHUNK_ENTRIES };
+        while cursor.end > copy.reach.count {
+            let entries;
+            (entries, cursor) = self.client.book_entries(cursor, copy.reach.count, most).await?;
+            openings.extend(entries.iter().filter(|it| it.key().is_none()));
+            copy.entries = self.add(copy.entries.clone(), entries).await?;
+            // A liar can end a page where it likes, so only a receipt tells its age.
+            if let Some((since, position)) = horizon.zip(cursor.position()).filter(|_| cursor.end > 0)
+                && self.client.book_records(self.wallet, &[position]).await?[0].timestamp < since
+            {
+                (copy.reach.since, copy.reach.count, copy.reach.head) = (since, cursor.end, cursor.head);
+            }
+        }
+        let fits = (cursor.end, cursor.head) == (copy.reach.count, copy.reach.head);
+        (copy.reach.count, copy.reach.head) = (status.count, status.head);
+        Ok(fits.then_some(openings))
+    }
+
+    /// After an accepted loss other debits can have the same count and cursor, and so the same head.
+    /// So what was read before counts only if its block is still in the log.
+    async fn read_earlier_debits(
+        &self,
+        copy: &mut Copy,
+        openings: Vec<BookEntry>,
+        status: &BookStatus,
+    ) -> Result<(), Fault> {
+        let has_some = !openings.is_empty() && !copy.reach.openings.is_empty();
+        if !has_some || !self.client.book_follows(copy.reach.block, status).await? {
+            (copy.earlier, copy.reach.openings) = Default::default();
+        }
+        for opening in &openings {
+            let (currency, count) = opening.earlier_debits().expect("it is an opening entry");
+            let mut known = copy.reach.openings.iter().filter_map(|it| {
+                it.earlier_debits().filter(|it| it.0 == currency).map(|(_, count)| (count, it.position()))
+            });
+            let (account, until) = ((self.wallet, currency), opening.position());
+            let debits = match (known.next(), self.horizon) {
+                (None, Some(_)) => {
+                    copy.reach.since = self.oldest_needed(status);
+                    self.client.debits_since(account, copy.reach.since, until).await?
+                }
+                (known, _) => {
+                    let due = count.checked_sub(known.map_or(0, |it| it.0));
+                    let first = known.map_or(Position(0), |it| it.1.next());
+                    self.client.debits_in(account, first..=until, due.ok_or(ReadError::Unconfirmed)?).await?
+                }
+            };
+            copy.earlier = self.add(copy.earlier.clone(), debits).await?;
+        }
+        if !openings.is_empty() {
+            copy.reach.block = (status.height, status.timestamp);
+        }
+        copy.reach.openings = openings;
+        Ok(())
+    }
+
+    async fn add(&self, mut index: Index, entries: Vec<BookEntry>) -> io::Result<Index> {
+        let folder = self.shelf.folder.clone();
+        blocking(move || index.add(&folder, entries).map(|()| index)).await
+    }
+
+    /// The files only spare the next process a reading, so a failure is no error.
+    async fn save(&mut self) {
+        let (shelf, copy) = (self.shelf.clone(), self.copy.clone());
+        let saved = blocking(move || shelf.save(&copy)).await;
+        self.must_load = saved.is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+    }
+
+    /// Wrong clocks can leave the ledger's time far ahead, and yesterday's payments must not age by that.
+    fn oldest_needed(&self, status: &BookStatus) -> Timestamp {
+        oldest_needed(self.horizon, status.timestamp)
+    }
+
+    fn epoch_name(&self) -> Digest {
+        Digest::sha256(&codec::encode(&self.client.network().committee().root()))
+    }
+}
+
+fn oldest_needed(horizon: Option<Duration>, ledger_time: Timestamp) -> Timestamp {
+    horizon.map_or(Timestamp(0), |it| ledger_time.min(SystemTime::now().into()) - it)
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Fault {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Damage(#[from] io::Error),
+}
+
+/// Works on a thread that may block.
+pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|it| it.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop the caller.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ledger_whose_time_is_far_ahead_ages_no_payment() {
+        let now = Timestamp::from(SystemTime::now());
+        let horizon = Duration::from_hours(35 * 24);
+        assert!(oldest_needed(Some(horizon), now + 10 * horizon) < now - horizon / 2);
+    }
+}

@@ -1,0 +1,174 @@
+//! A client's copy of a wallet's book: the keys that the wallet has used (docs/paying-once.md).
+//!
+//! The ledger trusts that whoever signs a head has searched all entries up to it. So a head leaves
+//! this module only from the search of the very copy that has that head.
+
+mod copy;
+mod index;
+mod keeper;
+mod records;
+mod run;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::RwLock;
+use tidewater_protocol::{
+    BookEntry, Head, Position, Receipt, Reference, Transfer, Verified, WalletId,
+};
+
+use self::copy::{Copy, Shelf};
+use self::keeper::Keeper;
+pub(crate) use self::keeper::blocking;
+use self::records::Records;
+use crate::{Client, ReadError};
+
+/// An older copy is not searched. A head stays valid for 30 s longer than any order that claims it.
+const MAX_AGE: Duration = Duration::from_secs(10);
+/// A search of an older copy starts a catch-up beside it, so that a busy wallet never waits for one.
+const RENEWAL_AGE: Duration = Duration::from_secs(4);
+
+/// What a book says of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    /// The key's first paid entry, or else its first.
+    Used(BookEntry),
+    /// No entry up to this head has the key.
+    Free(Head),
+}
+
+/// The copy of one wallet's book. Get it from [`Outbox::book`](crate::Outbox::book). Clones share it.
+#[derive(Clone)]
+pub struct Book(Arc<Shared>);
+
+struct Shared {
+    latest: RwLock<Option<Arc<Snapshot>>>,
+    /// With the time and the cause of its last failure.
+    keeper: tokio::sync::Mutex<(Keeper, Option<(Instant, ReadError)>)>,
+    is_renewing: AtomicBool,
+    records: Arc<Records>,
+}
+
+pub(crate) struct Snapshot {
+    copy: Copy,
+    /// When its head was asked for.
+    began: Instant,
+    /// It changes whenever the log may have lost entries that it had.
+    pub lineage: u64,
+    is_damaged: AtomicBool,
+}
+
+impl Snapshot {
+    fn will_do(&self, moment: Option<Instant>, now: Instant) -> bool {
+        moment.is_none_or(|it| it <= self.began) && now < self.began + MAX_AGE
+    }
+}
+
+impl Book {
+    pub(crate) fn new(
+        client: Client,
+        wallet: WalletId,
+        folder: PathBuf,
+        horizon: Option<Duration>,
+    ) -> Self {
+        let first_head = Head::first(client.network().committee().network(), wallet);
+        let keeper = Keeper::new(client.clone(), wallet, Shelf { folder, first_head }, horizon);
+        Self(Arc::new(Shared {
+            latest: RwLock::default(),
+            keeper: (keeper, None).into(),
+            is_renewing: false.into(),
+            records: Records::new(client, wallet).into(),
+        }))
+    }
+
+    /// Reads on to a head that is at or after every receipt that anybody held when this was called.
+    pub async fn catch_up(&self) -> Result<(), ReadError> {
+        self.snapshot(Some(Instant::now())).await.map(drop)
+    }
+
+    /// Searches the copy, after catching up if that is 10 s old.
+    pub async fn search(&self, key: Reference) -> Result<Search, ReadError> {
+        self.search_since(key, None).await
+    }
+
+    /// Given a moment, it searches a copy whose catch-up began after that.
+    pub(crate) async fn search_since(
+        &self,
+        key: Reference,
+        moment: Option<Instant>,
+    ) -> Result<Search, ReadError> {
+        loop {
+            let snapshot = self.snapshot(moment).await?;
+            match snapshot.copy.get(key) {
+                Ok(Some(entry)) => return Ok(Search::Used(entry)),
+                Ok(None) => return Ok(Search::Free(snapshot.copy.reach.head)),
+                Err(error) => {
+                    tracing::warn!(%error, "reading a damaged copy of a book again");
+                    snapshot.is_damaged.store(true, Relaxed);
+                }
+            }
+        }
+    }
+
+    /// The transfer at an entry's position, with its receipt. Calls that wait together share a read.
+    pub async fn record(&self, position: Position) -> Result<(Transfer, Verified<Receipt>), ReadError> {
+        self.0.records.get(position).await
+    }
+
+    pub(crate) async fn snapshot(&self, moment: Option<Instant>) -> Result<Arc<Snapshot>, ReadError> {
+        let asked = Instant::now();
+        let will_do = |it: &Snapshot| it.will_do(moment, asked);
+        if let Some(snapshot) = self.latest().filter(|it| will_do(it)) {
+            if snapshot.began + RENEWAL_AGE < asked && !self.0.is_renewing.swap(true, Relaxed) {
+                let book = self.clone();
+                tokio::spawn(async move {
+                    _ = book.renew(asked, |it| it.began + RENEWAL_AGE > asked).await;
+                    book.0.is_renewing.store(false, Relaxed);
+                });
+            }
+            return Ok(snapshot);
+        }
+        let snapshot = Box::pin(self.renew(asked, will_do)).await?;
+        if snapshot.began.elapsed() < MAX_AGE {
+            return Ok(snapshot);
+        }
+        // A long reading is out of date when it ends, but makes the next one quick.
+        let asked = Instant::now();
+        Box::pin(self.renew(asked, |it| it.began > snapshot.began)).await
+    }
+
+    /// Whether a search need not wait.
+    pub(crate) fn has_snapshot(&self, moment: Option<Instant>) -> bool {
+        self.latest().is_some_and(|it| it.will_do(moment, Instant::now()))
+    }
+
+    fn latest(&self) -> Option<Arc<Snapshot>> {
+        self.0.latest.read().clone().filter(|it| !it.is_damaged.load(Relaxed))
+    }
+
+    /// One catch-up runs at a time. Those who have waited for it share its result, or its failure.
+    async fn renew(
+        &self,
+        asked: Instant,
+        will_do: impl Fn(&Snapshot) -> bool,
+    ) -> Result<Arc<Snapshot>, ReadError> {
+        let (keeper, failure) = &mut *self.0.keeper.lock().await;
+        if let Some(snapshot) = self.latest().filter(|it| will_do(it)) {
+            return Ok(snapshot);
+        }
+        if let Some((_, error)) = failure.as_ref().filter(|(at, _)| *at > asked) {
+            return Err(error.clone());
+        }
+        if self.0.latest.write().take_if(|it| it.is_damaged.load(Relaxed)).is_some() {
+            keeper.drop_copy();
+        }
+        let began = Instant::now();
+        let caught_up = keeper.catch_up().await;
+        *failure = caught_up.as_ref().err().map(|error| (Instant::now(), error.clone()));
+        let (copy, lineage) = caught_up?;
+        let snapshot = Arc::new(Snapshot { copy, began, lineage, is_damaged: false.into() });
+        Ok(self.0.latest.write().insert(snapshot).clone())
+    }
+}
