@@ -20,8 +20,8 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    account, audit, connect, credential, evidence, hold, hold_status, node, pass, pay, payment,
-    pkcs11, proof, read, receipt, replace_archive, signer, upgrade, wallet,
+    account, audit, cancel, connect, credential, evidence, hold, hold_status, node, pass, pay,
+    payment, pkcs11, proof, read, receipt, replace_archive, signer, upgrade, wallet,
 };
 use crate::output::{Ending, Output};
 
@@ -50,6 +50,10 @@ enum Command {
     Wallet(wallet::Wallet),
     /// Pay one wallet, and wait for the verified receipt.
     Send(pay::Send),
+    /// Make sure that a reference is never paid, or learn that it has been.
+    ///
+    /// It exits with 0 if nothing was paid and nothing will be, and with 9 if a payment came first.
+    Cancel(cancel::Cancel),
     /// Pay each row of a CSV file once. Run it again after any doubt.
     PayFile(pay_file::PayFile),
     /// Draft and sign a payment of several legs, such as an exchange of currencies.
@@ -135,6 +139,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Wallet(command) => block_on(command.run(output)),
         Command::Payment(command) => block_on(command.run(output)),
         Command::Send(command) => block_on(command.run(output)),
+        Command::Cancel(command) => block_on(command.run(output)),
         Command::Submit(command) => block_on(command.run(output)),
         Command::Hold(command) => block_on(command.run(output)),
         Command::Settle(command) => block_on(command.run(output)),

@@ -28,6 +28,7 @@ pub enum Ending {
     Unknown = 6,
     Forged = 7,
     HoldEnded = 8,
+    TooLate = 9,
 }
 
 impl Ending {
@@ -37,11 +38,12 @@ Exit codes:
   1  an error
   2  wrong arguments
   3  rejected: in the log, and moved nothing
-  4  expired: never took effect, so it is safe to sign anew
+  4  expired: this order never took effect; use the same reference again
   5  refused: correct the cause, and use the same reference; after `submit`, sign anew once it has expired
   6  outcome not known yet: look it up again, and do not sign anew
   7  the proof is false
-  8  the hold was settled or released before: `tidewater hold-status` tells which";
+  8  the hold was settled or released before: `tidewater hold-status` tells which
+  9  `cancel` came too late: the reference has been paid";
 }
 
 impl From<Ending> for ExitCode {
@@ -97,8 +99,7 @@ impl Output {
         }
         match error.downcast_ref() {
             Some(OutboxError::Unchecked(_) | OutboxError::Forbidden(_)) => Ending::Unknown,
-            Some(OutboxError::Disk(..) | OutboxError::Database(_)) => Ending::Unknown,
-            Some(OutboxError::Contested(_)) => Ending::Unknown,
+            Some(OutboxError::Disk(..) | OutboxError::Upgrading) => Ending::Unknown,
             _ if error.is::<MayBePaid>() => Ending::Unknown,
             _ if matches!(error.downcast_ref(), Some(ReadError::NotKnown(..))) => Ending::Unknown,
             _ => Ending::Error,

@@ -1,8 +1,6 @@
 //! When a refusal is final for its transfer, and which entries of the log count as debits.
 
-use tidewater_protocol::{
-    Currency, Height, Outcome, Receipt, Transfer, Verified, WalletId,
-};
+use tidewater_protocol::{Currency, Height, Outcome, Receipt, Transfer, Verified, WalletId};
 
 use crate::{Client, Network, Refusal, SubmitError};
 

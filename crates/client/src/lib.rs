@@ -68,7 +68,7 @@ pub use error::{ConfigError, Failure, ReadError, SubmitError};
 pub use full_id::FullId;
 pub use holds::Hold;
 pub use network::{Network, Trust};
-pub use orders::{unsigned, with_keys};
+pub use orders::{unsigned, with_keys, with_reference};
 pub use outbox::{EarlierOrder, Outbox, OutboxAnswer, OutboxError, Scope, Stored, Used};
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use proof::{Proof, ProofError, Proven};

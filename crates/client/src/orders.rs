@@ -130,6 +130,13 @@ pub fn with_keys(
     order
 }
 
+/// The order under the reference that this text gives, or `None` if [that refuses it](Reference::from_text).
+/// A text that the reference's 16 bytes cannot show travels with it, and every member can read it.
+pub fn with_reference(order: Order, text: &str) -> Option<Order> {
+    let reference = Reference::from_text(text)?;
+    Some(Order { reference, text: Reference::text_to_carry(text).into(), ..order })
+}
+
 /// The order with zeros in place of its signatures, as a plain transfer where that will do.
 pub fn unsigned(order: &Order) -> Result<Transfer, TransferError> {
     order.shortest_unsigned()

@@ -15,9 +15,9 @@ use tidewater_protocol::{
     ValidatorIndex, ValidatorPublicKey, check_inclusions,
 };
 use tidewater_rpc::{
-    Answer, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage, BookQuery, RecordsQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord,
-    Lookup, NodeStatus, Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
-    proto,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage,
+    BookQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, RecordsQuery,
+    Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, proto,
 };
 use tonic::Streaming;
 
@@ -179,7 +179,10 @@ impl Validator {
     pub async fn book(&self, query: BookQuery) -> Result<BookAnswer, ReadError> {
         let connection = &self.connection;
         let request = self.request_as(&[query.wallet], query.into());
-        let answer = BookAnswer::decode(&query, connection.call(connection.stub()?.get_book(request)).await?)?;
+        let answer = BookAnswer::decode(
+            &query,
+            connection.call(connection.stub()?.get_book(request)).await?,
+        )?;
         let height = answer.status.height;
         expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
         expect(answer.share.is_some() == query.signed, "its signature is missing")?;
@@ -253,7 +256,9 @@ impl Validator {
         // Every page must lead further back.
         let positions: Vec<_> = page.records.iter().map(|record| record.position).collect();
         let is_in_place = match (positions.first(), query.cursor) {
-            (Some(&first), cursor) => cursor.is_none_or(|cursor| first == cursor || (query.debits && first < cursor)),
+            (Some(&first), cursor) => {
+                cursor.is_none_or(|cursor| first == cursor || (query.debits && first < cursor))
+            }
             (None, cursor) => cursor.is_none() && page.next_cursor.is_none(),
         };
         expect(is_in_place, "the page is not the one asked for")?;

@@ -11,7 +11,7 @@ use super::payment;
 use super::receipt::Keep;
 use super::terms::{self, Terms};
 use crate::connection::Connection;
-use crate::output::{self, Ending, Output};
+use crate::output::{Ending, Output};
 use crate::wallet_file::{self, KeyFile, NamedKey};
 
 #[derive(Args)]
@@ -78,17 +78,10 @@ impl Approvers {
             return payment::hand_over(prepared, &keys, self.out.as_deref(), client, output).await;
         }
         let sign = |transfer: &_| terms::sign(transfer, &keys);
-        let verdict = terms::settle(client, genesis, outbox.clone(), &order, sign).await?;
-        let ending = self.keep.conclude(verdict, client, output)?;
-        if let Some(outbox) = outbox.filter(|_| ending != Ending::Unknown) {
-            let sign = async |veto: &_| terms::sign(veto, &[&owner.key]);
-            if let Err(error) = outbox.keep_early_rejections(&[owner.signatory()], &[], sign).await
-            {
-                output::note(format_args!(
-                    "Only this outbox knows some earlier rejections: {error:#}\n"
-                ));
-            }
-        }
-        Ok(ending)
+        self.keep.conclude(
+            terms::settle(client, genesis, outbox, &order, sign).await?,
+            client,
+            output,
+        )
     }
 }

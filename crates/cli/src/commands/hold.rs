@@ -129,7 +129,10 @@ impl Decision {
         let (owner, hold) = (wallet_file::read(&self.key)?, client.find_hold(self.hold.id).await?);
         // Two desks would both give that one, and both hear that they had settled it.
         ensure!(
-            self.terms.reference != Some(hold.record.transfer.reference()),
+            self.terms
+                .reference
+                .as_ref()
+                .is_none_or(|it| it.bytes != hold.record.transfer.reference()),
             "--reference must differ from the hold's; leave it out, or name this order anew"
         );
         ensure!(self.terms.memo.is_none(), "this order takes the hold's memo; leave out --memo");

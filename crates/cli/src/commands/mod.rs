@@ -3,6 +3,7 @@
 pub mod account;
 pub mod approvers;
 pub mod audit;
+pub mod cancel;
 pub mod connect;
 pub mod credential;
 pub mod evidence;

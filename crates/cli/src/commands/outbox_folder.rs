@@ -14,14 +14,15 @@ use tidewater_protocol::{Position, Signatory, WalletId};
 
 use super::verdict::Verdict;
 use crate::connection::Connection;
-use crate::{files, output};
+use crate::files;
+use crate::output::{self, MayBePaid};
 
 #[derive(Args, Default)]
 pub struct OutboxOptions {
     #[command(flatten)]
     pub folder: OutboxFolder,
-    /// Read only the wallet's debits of this last stretch of time, such as `35d`. An older reference
-    /// is then paid again if the folder lacks it. `pay-file` always reads all [default: all debits].
+    /// With an empty folder, read only this last stretch of the wallet's book, such as `35d`. An older
+    /// reference is then paid again. `pay-file` always reads all [default: the whole book].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration)]
     horizon: Option<Duration>,
@@ -32,11 +33,22 @@ impl OutboxOptions {
         let outbox = Outbox::new(client.clone(), self.folder.path(connection));
         self.horizon.into_iter().fold(outbox, Outbox::with_horizon)
     }
+
+    /// The same, with the answers in the databases that an earlier `pay-file` has left for these signers.
+    pub async fn open_for(
+        &self,
+        client: &Client,
+        connection: &Connection,
+        signers: &[Signatory],
+    ) -> anyhow::Result<Outbox> {
+        let (outbox, signers) = (self.open(client, connection), signers.iter().copied());
+        self.folder.heed(outbox, client, connection, signers).await.context(MayBePaid)
+    }
 }
 
 #[derive(Args, Default)]
 pub struct OutboxFolder {
-    /// The folder that remembers which references are used [default: `outbox`, beside genesis].
+    /// The folder for a copy of the wallet's book, and the rejections that were told [default: `outbox`, beside genesis].
     #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
     outbox: Option<PathBuf>,
 }
@@ -59,16 +71,13 @@ impl OutboxFolder {
         Ok(outbox)
     }
 
-    /// Files a rejection that is told without the outbox, if its order is here. The folder may be another
+    /// Files a rejection that is told without the outbox, if its wallet pays from here. The folder may be another
     /// user's, so a failure does not hide the receipt.
     pub async fn note(&self, verdict: &Verdict, client: &Client, connection: &Connection) {
         let Some((sent, receipt)) = verdict.rejection() else { return };
-        let noting = async {
-            let outbox = Outbox::new(client.clone(), self.path(connection));
-            let outbox = self.heed(outbox, client, connection, sent.signers()).await?;
-            anyhow::Ok(outbox.note_receipt(&sent, receipt).await?)
-        };
-        if let Err(error) = noting.await {
+        let outbox = Outbox::new(client.clone(), self.path(connection));
+        if let Err(error) = outbox.note_receipt(&sent, &receipt).await.map_err(anyhow::Error::from)
+        {
             output::note(format_args!(
                 "warning: the outbox has not noted this rejection: {error:#}\n"
             ));

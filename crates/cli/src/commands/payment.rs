@@ -8,7 +8,7 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidewater_api::json;
-use tidewater_client::{Client, FullId, Resolution, Signer, sent_ids, with_keys};
+use tidewater_client::{Client, FullId, Outbox, Resolution, Signer, sent_ids, with_keys};
 use tidewater_protocol::{Leg, Signatory, Timestamp, Transfer, TransferId, WalletId};
 
 use super::hold::Conditions;
@@ -247,14 +247,17 @@ async fn write(transfer: &Transfer, path: &Path, client: &Client) -> anyhow::Res
     files::replace(path, &format!("{}\n", hex::encode(transfer.bytes())), is_draft)
 }
 
-/// The other draft in this file, if nobody has signed it or its outcome is final. Until then the file
-/// may be the only record of a live payment. JSON is from `send --save`, and is no draft.
+/// The other draft in this file, if nobody has signed it, its outcome is final, or the new one repeats
+/// it. Otherwise the file may be the only record of a live payment. JSON is from `send --save`, and is no draft.
 async fn spare_draft(path: &Path, new: &Transfer, client: &Client) -> Option<TransferId> {
     let digits = path.is_file().then(|| files::read(path).ok())??;
     let old = Transfer::parse(hex::decode(digits.trim()).ok()?.into()).ok();
     let old = old.filter(|old| old.id() != new.id())?;
     let is_final = |it| matches!(it, Resolution::Settled(..) | Resolution::Expired(_));
+    let keys =
+        |it: &Transfer| Vec::from_iter(it.claims().map(|(wallet, claim)| (wallet, claim.key)));
     let is_spare = old.missing_signers().count() == old.signers().count()
+        || (!keys(&old).is_empty() && keys(&old) == keys(new) && Outbox::is_repeat(&old, new))
         || client.lookup(&old).await.is_ok_and(is_final);
     is_spare.then(|| old.id())
 }
@@ -273,6 +276,11 @@ fn described(transfer: &Transfer) -> Value {
 async fn summary(transfer: &Transfer, client: &Client) -> String {
     let mut rows = vec![["transfer".into(), FullId::from(transfer).to_string()]];
     rows.extend(describe::terms(&client.network().committee(), transfer));
+    for (wallet, claim) in transfer.claims() {
+        let is_reference = claim.key == transfer.reference();
+        let key = if is_reference { transfer.reference_text() } else { claim.key.to_text() };
+        rows.push(["uses up".into(), format!("the reference {key} of {wallet}")]);
+    }
     let (deadline, now) = (transfer.deadline(), client.now().await);
     let left = deadline.since(now).as_secs();
     let remark = if deadline > now { format!("in {left} s") } else { "has passed".into() };

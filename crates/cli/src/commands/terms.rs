@@ -1,6 +1,7 @@
 //! The options that every payment has, and the one way in which an order is signed and sent.
 
 use std::path::Path;
+use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
@@ -10,7 +11,8 @@ use tidewater_client::{
     hold_life, sent_ids, unsigned,
 };
 use tidewater_protocol::{
-    Currency, CurrencyRules, Order, Receipt, Reference, Transfer, TransferError, Verified,
+    Currency, CurrencyRules, Order, Outcome, Receipt, Reference, Rejection, Transfer,
+    TransferError, Verified,
 };
 
 use super::outbox_folder::OutboxOptions;
@@ -21,13 +23,30 @@ use crate::output::{self, Ending, MayBePaid};
 /// After this long without an answer, the user is told what is going on.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 
+pub const RUN_AGAIN: &str = "run the same command again";
+
+/// A reference, with the text that travels beside it if its bytes cannot show that.
+#[derive(Clone)]
+pub struct NamedReference {
+    pub bytes: Reference,
+    text: Vec<u8>,
+}
+
+impl FromStr for NamedReference {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let bytes = Reference::from_text(text).ok_or(Reference::FAULTS)?;
+        Ok(Self { bytes, text: Reference::text_to_carry(text).into() })
+    }
+}
+
 #[derive(Args, Default)]
 pub struct Terms {
     /// Your own name for the payment, such as INV-42 or a UETR. Each is paid at most once: run the
     /// same command again after any doubt [default: a random one].
     #[arg(long, value_name = "TEXT")]
-    #[arg(value_parser = |text: &str| Reference::from_text(text).ok_or(Reference::FAULTS))]
-    pub reference: Option<Reference>,
+    pub reference: Option<NamedReference>,
     #[command(flatten)]
     options: OutboxOptions,
     /// Free text, of up to 4,096 bytes. Every member can read it, and it is kept for ever.
@@ -50,9 +69,11 @@ impl Terms {
             order.deadline = client.now().await + lifetime
                 - self.began.map_or(Duration::ZERO, |it| it.elapsed());
         }
-        order.reference = self.reference.unwrap_or(order.reference);
         order.memo = self.memo.clone().map_or(order.memo, String::into_bytes);
         check(&unsigned(&order)?, client)?;
+        if let Some(NamedReference { bytes, text }) = self.reference.clone() {
+            (order.reference, order.text) = (bytes, text);
+        }
         Ok(order)
     }
 
@@ -71,14 +92,7 @@ impl Terms {
         if self.reference.is_none() {
             return Ok(None);
         }
-        let (outbox, signers) =
-            (self.options.open(client, connection), order.signers.iter().copied());
-        self.options
-            .folder
-            .heed(outbox, client, connection, signers)
-            .await
-            .context(MayBePaid)
-            .map(Some)
+        self.options.open_for(client, connection, &order.signers).await.map(Some)
     }
 }
 
@@ -131,7 +145,7 @@ pub async fn prepare(
             let verdict = Verdict::new((&sent).into(), Some(&sent), Ok(receipt));
             (sent, Some(verdict))
         }
-        Stored::New(open) | Stored::Open(open) => {
+        Stored::New(open) => {
             sent_ids::note(genesis, &open);
             (open, None)
         }
@@ -158,12 +172,10 @@ pub async fn settle(
         }
         return Ok(Verdict::new((&transfer).into(), Some(&transfer), result));
     };
-    let advice = "run the same command again".into();
     let sign = async |transfer: &Transfer| {
-        check_life(order, transfer)?;
         sign(transfer).context(MayBePaid).inspect(|it| sent_ids::note(genesis, it))
     };
-    match explaining(advice, outbox.submit(order, sign)).await {
+    match explaining(RUN_AGAIN.into(), outbox.submit(order, sign)).await {
         Ok((transfer, result)) => {
             check_life(order, &transfer)?;
             Ok(Verdict::new((&transfer).into(), Some(&transfer), result))
@@ -178,8 +190,15 @@ pub async fn settle(
 /// Sends a transfer that an outbox may have drafted.
 pub async fn submit(client: &Client, genesis: &Path, transfer: Transfer) -> Verdict {
     let result = send(client, genesis, &transfer).await;
-    let is_drafted = transfer.plain_leg().is_none() && transfer.deadline().payer_count().is_some();
-    let unkept = result.iter().find(|it| is_drafted && !client.uses_up_reference(&transfer, it));
+    let has_used_up = |it: &Receipt| {
+        let entries =
+            |(wallet, _)| transfer.book_entries(wallet, it.entry().position, it.entry().outcome);
+        transfer.claims().all(|claim| !entries(claim).is_empty())
+    };
+    let is_over = |it: &Receipt| {
+        matches!(it.entry().outcome, Outcome::Rejected { reason: Rejection::HoldExpired, .. })
+    };
+    let unkept = result.iter().find(|it| !has_used_up(it) && !is_over(it));
     let unkept = unkept.map(|receipt| receipt.entry().outcome);
     let verdict = Verdict::new((&transfer).into(), Some(&transfer), result);
     match unkept {
@@ -202,7 +221,7 @@ async fn send(
     explaining(advice, client.submit(transfer.clone())).await
 }
 
-async fn explaining<T>(advice: String, waiting: impl Future<Output = T>) -> T {
+pub async fn explaining<T>(advice: String, waiting: impl Future<Output = T>) -> T {
     let mut waiting = std::pin::pin!(waiting);
     if let Ok(result) = tokio::time::timeout(QUIET_WAIT, &mut waiting).await {
         return result;

@@ -94,7 +94,7 @@ impl Verdict {
         let is = |why| matches!(outcome, Some(Outcome::Rejected { reason, .. }) if reason == why);
         match self.answer.status {
             // A script would pay anew under another reference after "rejected".
-            _ if is(Rejection::DuplicateReference) => Ending::Unknown,
+            _ if is(Rejection::DuplicateReference) || is(Rejection::StaleBook) => Ending::Unknown,
             _ if is(Rejection::NoHold) => Ending::HoldEnded,
             _ if self.answer.refusal.as_ref().is_some_and(|it| it.reason == "no_hold") => {
                 Ending::HoldEnded
@@ -150,10 +150,10 @@ impl Verdict {
     }
 
     /// Its transfer and its receipt, if it is told as rejected.
-    pub fn rejection(&self) -> Option<(Transfer, &Receipt)> {
+    pub fn rejection(&self) -> Option<(Transfer, Verified<Receipt>)> {
         let transfer =
             self.answer.transfer.as_ref().filter(|_| self.ending() == Ending::Rejected)?;
-        parse_transfer(transfer).ok().zip(self.answer.receipt.as_ref())
+        parse_transfer(transfer).ok().zip(self.answer.receipt.clone().map(Verified::assume))
     }
 
     pub fn is_final(&self) -> bool {

@@ -312,9 +312,9 @@ impl Open {
                 Ok(verdict) => verdict.ending() == Ending::Rejected && !has_signed.get(),
                 Err(Some(&OutboxError::ReferenceInUse(id))) => matches!(
                     client.lookup(id).await?,
-                    Resolution::Settled(transfer, receipt)
-                        if receipt.entry().outcome != Outcome::Applied && client.uses_up_reference(&transfer, &receipt)
+                    Resolution::Settled(_, receipt) if receipt.entry().outcome != Outcome::Applied
                 ),
+                Err(Some(OutboxError::Cancelled(_) | OutboxError::Undone(_))) => true,
                 Err(_) => false,
             };
             if !was_rejected {

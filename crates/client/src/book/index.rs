@@ -62,7 +62,11 @@ impl Index {
 
     /// Merges until no size has too many runs. Given a place for a slow merge, it waits for none.
     /// An error means that a run is damaged.
-    pub fn compact(&mut self, folder: &Path, mut slow: Option<&mut Option<Merge>>) -> io::Result<()> {
+    pub fn compact(
+        &mut self,
+        folder: &Path,
+        mut slow: Option<&mut Option<Merge>>,
+    ) -> io::Result<()> {
         if let Some(merge) = slow.as_mut().and_then(|it| it.take_if(|it| it.output.is_finished())) {
             // The copy may have been dropped since, and these runs with it.
             if merge.inputs.iter().all(|it| contains(&self.0, it)) {
@@ -74,7 +78,8 @@ impl Index {
                 None => self.replace(&inputs, merge(folder, &inputs)?),
                 Some(place) => {
                     let (folder, runs) = (folder.to_owned(), inputs.clone());
-                    let output = std::thread::Builder::new().spawn(move || merge(&folder, &runs))?;
+                    let output =
+                        std::thread::Builder::new().spawn(move || merge(&folder, &runs))?;
                     **place = Some(Merge { inputs, output });
                 }
             }
@@ -85,7 +90,8 @@ impl Index {
     /// The smallest runs that are too many for their size, and can be merged now.
     fn crowd(&self, running: Option<&Merge>) -> Option<Vec<Arc<Run>>> {
         let mut sizes = BTreeMap::<_, Vec<_>>::new();
-        for run in self.0.iter().filter(|it| running.is_none_or(|slow| !contains(&slow.inputs, it))) {
+        for run in self.0.iter().filter(|it| running.is_none_or(|slow| !contains(&slow.inputs, it)))
+        {
             sizes.entry(run.len().max(SMALL_RUN).ilog(FAN_IN)).or_default().push(run.clone());
         }
         sizes.into_values().find(|it| it.len() >= FAN_IN && (running.is_none() || !is_slow(it)))
@@ -112,9 +118,8 @@ fn is_slow(inputs: &[Arc<Run>]) -> bool {
 fn merge(folder: &Path, inputs: &[Arc<Run>]) -> io::Result<Run> {
     type Read = io::Result<BookEntry>;
     // An error sorts first, and so ends the merge at once.
-    let is_before = |one: &Read, other: &Read| {
-        one.as_ref().ok().map(order) < other.as_ref().ok().map(order)
-    };
+    let is_before =
+        |one: &Read, other: &Read| one.as_ref().ok().map(order) < other.as_ref().ok().map(order);
     let has_one_key = |one: &Read, other: &Read| matches!((one, other), (Ok(one), Ok(other)) if key_of(one) == key_of(other));
     Run::create(folder, || {
         inputs.iter().map(|it| it.entries()).kmerge_by(is_before).dedup_by(has_one_key)

@@ -31,7 +31,8 @@ pub(super) struct Keeper {
 
 impl Keeper {
     pub fn new(client: Client, wallet: WalletId, shelf: Shelf, horizon: Option<Duration>) -> Self {
-        let (copy, (epoch, lineage, slow_merge)) = (Copy::empty(shelf.first_head), Default::default());
+        let (copy, (epoch, lineage, slow_merge)) =
+            (Copy::empty(shelf.first_head), Default::default());
         Self { client, wallet, horizon, shelf, copy, must_load: true, epoch, lineage, slow_merge }
     }
 
@@ -42,14 +43,16 @@ impl Keeper {
     /// A copy at a head that is at or after every receipt that anybody held, and its lineage.
     pub async fn catch_up(&mut self) -> Result<(Copy, u64), ReadError> {
         loop {
-            let (epoch, status) = (self.epoch_name(), self.client.confirmed_book(self.wallet).await?);
+            let (epoch, status) =
+                (self.epoch_name(), self.client.confirmed_book(self.wallet).await?);
             if self.must_load {
                 self.load(&status).await;
             }
             let is_doubted = self.epoch != Some(epoch) || epoch != self.epoch_name();
             match self.advance(self.copy.clone(), &status, is_doubted).await {
                 Ok(copy) => {
-                    let (old, is_first) = (std::mem::replace(&mut self.copy, copy), self.epoch.is_none());
+                    let (old, is_first) =
+                        (std::mem::replace(&mut self.copy, copy), self.epoch.is_none());
                     self.epoch = Some(epoch);
                     // Even an empty copy shows that this folder pays for the wallet.
                     if old.reach != self.copy.reach || (is_first && old.reach.count == 0) {
@@ -68,7 +71,9 @@ impl Keeper {
 
     async fn load(&mut self, status: &BookStatus) {
         let (shelf, needed) = (self.shelf.clone(), self.oldest_needed(status));
-        if let Some(copy) = blocking(move || shelf.load()).await.filter(|it| it.reach.since <= needed) {
+        if let Some(copy) =
+            blocking(move || shelf.load()).await.filter(|it| it.reach.since <= needed)
+        {
             (self.copy, self.epoch) = (copy, None);
         }
         self.must_load = false;
@@ -88,7 +93,8 @@ impl Keeper {
             if !fits {
                 (copy.entries, copy.reach.count) = (Index::default(), 0);
                 copy.reach.head = self.shelf.first_head;
-                openings = Some(self.extend(&mut copy, status).await?.ok_or(ReadError::Unconfirmed)?);
+                openings =
+                    Some(self.extend(&mut copy, status).await?.ok_or(ReadError::Unconfirmed)?);
                 is_doubted = true;
             }
         }
@@ -117,7 +123,8 @@ impl Keeper {
         status: &BookStatus,
     ) -> Result<Option<Vec<BookEntry>>, Fault> {
         let (mut cursor, mut openings) = (BookCursor::from(status), Vec::new());
-        let horizon = self.horizon.filter(|_| copy.reach.count == 0).map(|_| self.oldest_needed(status));
+        let horizon =
+            self.horizon.filter(|_| copy.reach.count == 0).map(|_| self.oldest_needed(status));
         let most = if horizon.is_some() { 1 } else { CHUNK_ENTRIES };
         while cursor.end > copy.reach.count {
             let entries;
@@ -125,10 +132,12 @@ impl Keeper {
             openings.extend(entries.iter().filter(|it| it.key().is_none()));
             copy.entries = self.add(copy.entries.clone(), entries).await?;
             // A liar can end a page where it likes, so only a receipt tells its age.
-            if let Some((since, position)) = horizon.zip(cursor.position()).filter(|_| cursor.end > 0)
+            if let Some((since, position)) =
+                horizon.zip(cursor.position()).filter(|_| cursor.end > 0)
                 && self.client.book_records(self.wallet, &[position]).await?[0].timestamp < since
             {
-                (copy.reach.since, copy.reach.count, copy.reach.head) = (since, cursor.end, cursor.head);
+                (copy.reach.since, copy.reach.count, copy.reach.head) =
+                    (since, cursor.end, cursor.head);
             }
         }
         let fits = (cursor.end, cursor.head) == (copy.reach.count, copy.reach.head);
@@ -151,7 +160,9 @@ impl Keeper {
         for opening in &openings {
             let (currency, count) = opening.earlier_debits().expect("it is an opening entry");
             let mut known = copy.reach.openings.iter().filter_map(|it| {
-                it.earlier_debits().filter(|it| it.0 == currency).map(|(_, count)| (count, it.position()))
+                it.earlier_debits()
+                    .filter(|it| it.0 == currency)
+                    .map(|(_, count)| (count, it.position()))
             });
             let (account, until) = ((self.wallet, currency), opening.position());
             let debits = match (known.next(), self.horizon) {
@@ -162,7 +173,9 @@ impl Keeper {
                 (known, _) => {
                     let due = count.checked_sub(known.map_or(0, |it| it.0));
                     let first = known.map_or(Position(0), |it| it.1.next());
-                    self.client.debits_in(account, first..=until, due.ok_or(ReadError::Unconfirmed)?).await?
+                    self.client
+                        .debits_in(account, first..=until, due.ok_or(ReadError::Unconfirmed)?)
+                        .await?
                 }
             };
             copy.earlier = self.add(copy.earlier.clone(), debits).await?;

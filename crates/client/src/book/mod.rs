@@ -113,11 +113,17 @@ impl Book {
     }
 
     /// The transfer at an entry's position, with its receipt. Calls that wait together share a read.
-    pub async fn record(&self, position: Position) -> Result<(Transfer, Verified<Receipt>), ReadError> {
+    pub async fn record(
+        &self,
+        position: Position,
+    ) -> Result<(Transfer, Verified<Receipt>), ReadError> {
         self.0.records.get(position).await
     }
 
-    pub(crate) async fn snapshot(&self, moment: Option<Instant>) -> Result<Arc<Snapshot>, ReadError> {
+    pub(crate) async fn snapshot(
+        &self,
+        moment: Option<Instant>,
+    ) -> Result<Arc<Snapshot>, ReadError> {
         let asked = Instant::now();
         let will_do = |it: &Snapshot| it.will_do(moment, asked);
         if let Some(snapshot) = self.latest().filter(|it| will_do(it)) {

@@ -29,6 +29,8 @@ const NOTES_AT_ONCE: [usize; 2] = [1024, 8];
 /// After a note has failed, payments go on without another try for so long.
 const PAUSE: Duration = Duration::from_mins(1);
 
+type Answers = Vec<(Reference, TransferId)>;
+
 /// Whether a wallet's folder has answers that its book lacks.
 #[derive(Default)]
 pub(super) struct Debt {
@@ -53,24 +55,33 @@ impl Outbox {
     }
 
     /// Makes the final answers among an earlier release's orders outlast the database that they come
-    /// from. The folder's own files need no call. It may be given parts, and any part again.
+    /// from. The folder's own files need no call. It may be given parts, and any part again. Each order
+    /// uses up its key in this wallet's book, [whoever](EarlierOrder::belongs_to) has made it.
     ///
     /// From then on this folder gives those answers. It returns whether the book has them all too,
     /// which takes an account, and the wallet's key in [`Client::read_with`](crate::Client::read_with).
-    pub async fn carry_over(&self, wallet: WalletId, orders: Vec<EarlierOrder>) -> Result<bool, OutboxError> {
+    pub async fn carry_over(
+        &self,
+        wallet: WalletId,
+        orders: Vec<EarlierOrder>,
+    ) -> Result<bool, OutboxError> {
         self.check_version().await?;
         let answers = self.answers_among(&self.wallet(wallet), orders).await?;
         self.carry(wallet, answers).await
     }
 
     /// The same for transfers that are known to be their keys' final answers.
-    pub async fn carry(&self, wallet: WalletId, answers: Vec<(Reference, TransferId)>) -> Result<bool, OutboxError> {
+    pub async fn carry(
+        &self,
+        wallet: WalletId,
+        answers: Vec<(Reference, TransferId)>,
+    ) -> Result<bool, OutboxError> {
         self.check_version().await?;
         let wallet = self.wallet(wallet);
         wallet.catch_up(None).await?;
-        let lacking = lacking(&wallet, answers, |it| it.0, None).await?;
-        wallet.told.add(lacking.clone()).await?;
-        let is_done = self.send_notes(&wallet, lacking).await?;
+        let answers = unpaid(&wallet, answers, |it| it.0).await?;
+        wallet.told.add(answers.clone()).await?;
+        let is_done = self.send_notes(&wallet, answers).await?;
         if !is_done {
             wallet.debt.last_try.lock().1.get_or_insert_with(Instant::now);
         }
@@ -78,7 +89,11 @@ impl Outbox {
     }
 
     /// Keeps trying for `patience` while the validators cannot be read.
-    pub(super) async fn pay_debts(&self, wallets: &[Arc<Wallet>], patience: Duration) -> Result<(), OutboxError> {
+    pub(super) async fn pay_debts(
+        &self,
+        wallets: &[Arc<Wallet>],
+        patience: Duration,
+    ) -> Result<(), OutboxError> {
         let began = Instant::now();
         for wallet in wallets {
             while let Err(error) = self.pay_debt(wallet).await {
@@ -115,11 +130,14 @@ impl Outbox {
         }
         let (files, mut is_whole) = (wallet.files.clone(), true);
         let references = blocking(move || files.references()).await?;
-        for references in lacking(wallet, references, |&it| it, None).await?.chunks(FILES_AT_ONCE) {
+        for references in unpaid(wallet, references, |&it| it).await?.chunks(FILES_AT_ONCE) {
             let (files, references) = (wallet.files.clone(), references.to_vec());
-            let read = blocking(move || Vec::from_iter(references.into_iter().map(|it| files.latest(it)))).await;
+            let read =
+                blocking(move || Vec::from_iter(references.into_iter().map(|it| files.latest(it))))
+                    .await;
             is_whole &= read.iter().all(Result::is_ok);
-            let answers = self.answers_among(wallet, read.into_iter().flatten().flatten().collect()).await?;
+            let orders = read.into_iter().flatten().flatten().filter(|it| it.belongs_to(wallet.id));
+            let answers = self.answers_among(wallet, orders.collect()).await?;
             // Until they are synced, the files themselves answer.
             is_whole &= wallet.told.add(answers).await.is_ok();
         }
@@ -130,12 +148,12 @@ impl Outbox {
         Ok(())
     }
 
-    /// The final answers that the book lacks.
+    /// The final answers that the book may lack.
     async fn answers_among(
         &self,
         wallet: &Wallet,
         mut orders: Vec<EarlierOrder>,
-    ) -> Result<Vec<(Reference, TransferId)>, OutboxError> {
+    ) -> Result<Answers, OutboxError> {
         orders.retain(|it| it.may_need_a_note(wallet.id));
         let answer = |earlier: EarlierOrder| async move {
             let key = earlier.order.reference();
@@ -147,17 +165,19 @@ impl Outbox {
             let is_in_book = |it: &Used| it.is_paid() && earlier.order.is_paid_by(wallet.id);
             Ok::<_, OutboxError>(used.filter(|it| !is_in_book(it)).map(|it| (key, it.id())))
         };
-        let orders = lacking(wallet, orders, |it| it.order.reference(), None).await?;
+        let orders = unpaid(wallet, orders, |it| it.order.reference()).await?;
         let answers = stream::iter(orders).map(answer).buffer_unordered(LOOKUPS_AT_ONCE);
         Ok(answers.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
     /// Says whether the book then has all these keys. It stops at the first note that fails.
-    async fn send_notes(&self, wallet: &Wallet, answers: Vec<(Reference, TransferId)>) -> Result<bool, OutboxError> {
-        let answers = lacking(wallet, answers, |it| it.0, None).await?;
+    async fn send_notes(&self, wallet: &Wallet, answers: Answers) -> Result<bool, OutboxError> {
+        let answers = lacking(wallet, answers, None).await?;
         // Another process may have told them since the copy was read.
-        let answers = lacking(wallet, answers, |it| it.0, Some(Instant::now())).await?;
-        let Some(signer) = self.client.reading_key(wallet.id) else { return Ok(answers.is_empty()) };
+        let answers = lacking(wallet, answers, Some(Instant::now())).await?;
+        let Some(signer) = self.client.reading_key(wallet.id) else {
+            return Ok(answers.is_empty());
+        };
         let at_once = NOTES_AT_ONCE[usize::from(signer.is_outside())];
         let note = |(key, id)| self.send_note(wallet.id, signer.clone(), key, id);
         let mut notes = stream::iter(answers).map(note).buffer_unordered(at_once);
@@ -186,23 +206,39 @@ impl Outbox {
         let note = self.client.note(Signatory { wallet, key: signer.id() }, key, memo).await;
         let sign = move |draft: &Transfer| {
             let (signer, draft) = (signer.clone(), draft.clone());
-            blocking(move || signer.cosign(&draft).or(Err(TransferError::MissingSignature.into()))).boxed()
+            blocking(move || signer.cosign(&draft).or(Err(TransferError::MissingSignature.into())))
+                .boxed()
         };
         Request::for_book(self, &note, &Scope::default()).await?.run(&sign).await
     }
 }
 
-/// Those whose keys the wallet's book lacks.
-async fn lacking<T>(
+/// Those whose keys have no paid entry. An unpaid one may be a veto, which lacks the first rejection's reason.
+async fn unpaid<T>(
     wallet: &Wallet,
     all: Vec<T>,
     key_of: fn(&T) -> Reference,
-    moment: Option<Instant>,
 ) -> Result<Vec<T>, OutboxError> {
-    let mut lacking = Vec::new();
+    let mut unpaid = Vec::new();
     for it in all {
-        if let Search::Free(_) = wallet.book.search_since(key_of(&it), moment).await? {
-            lacking.push(it);
+        if !matches!(wallet.book.search(key_of(&it)).await?, Search::Used(entry) if entry.is_paid())
+        {
+            unpaid.push(it);
+        }
+    }
+    Ok(unpaid)
+}
+
+/// Those whose keys have no entry.
+async fn lacking(
+    wallet: &Wallet,
+    all: Answers,
+    moment: Option<Instant>,
+) -> Result<Answers, OutboxError> {
+    let mut lacking = Vec::new();
+    for (key, id) in all {
+        if let Search::Free(_) = wallet.book.search_since(key, moment).await? {
+            lacking.push((key, id));
         }
     }
     Ok(lacking)

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 
 use tidewater_protocol::{NetworkId, Outcome, Reference, Transfer, WalletId};
 
-use super::used::{Used, has_lost_its_claim, outcome_of};
 use super::OutboxError;
+use super::used::{Used, has_lost_its_claim, outcome_of};
 use crate::{Client, ReadError, Resolution};
 
 /// Ends the files of the release that no longer called every rejection final.
@@ -39,7 +39,7 @@ impl EarlierOrder {
     }
 
     /// Whether the reference was this wallet's. A provider that only took part has a file too.
-    pub(super) fn belongs_to(&self, wallet: WalletId) -> bool {
+    pub fn belongs_to(&self, wallet: WalletId) -> bool {
         let order = &self.order;
         let debits = !order.resolves() && order.legs().next().is_some();
         if debits { order.is_paid_by(wallet) } else { order.sender() == wallet }
@@ -47,7 +47,7 @@ impl EarlierOrder {
 
     /// Whether it can have an answer that the wallet's book lacks. That has all applied payments.
     pub(super) fn may_need_a_note(&self, wallet: WalletId) -> bool {
-        self.belongs_to(wallet) && (self.is_early || self.was_told || !self.order.is_paid_by(wallet))
+        self.is_early || self.was_told || !self.order.is_paid_by(wallet)
     }
 
     /// The answer that its release has given, or would give.
@@ -58,13 +58,17 @@ impl EarlierOrder {
         }
         // An order that claims in the old way fails once the book is open. Any other must be waited for.
         let outcome = if self.order.claims_reference() {
-            let Resolution::Settled(sent, receipt) = client.lookup(&self.order).await? else { return Ok(None) };
+            let Resolution::Settled(sent, receipt) = client.lookup(&self.order).await? else {
+                return Ok(None);
+            };
             Some((sent, receipt))
         } else {
             outcome_of(client, id).await?
         };
         Ok(outcome
-            .filter(|(_, it)| it.entry().outcome == Outcome::Applied || (self.is_early && !has_lost_its_claim(it)))
+            .filter(|(_, it)| {
+                it.entry().outcome == Outcome::Applied || (self.is_early && !has_lost_its_claim(it))
+            })
             .map(|(transfer, receipt)| Used::Settled(transfer, receipt)))
     }
 }
@@ -84,9 +88,17 @@ impl EarlierFiles {
     pub fn references(&self) -> Result<Vec<Reference>, OutboxError> {
         let list = || {
             let mut references = Vec::new();
-            for entry in self.folder.try_exists()?.then(|| fs::read_dir(&self.folder)).transpose()?.into_iter().flatten() {
+            for entry in self
+                .folder
+                .try_exists()?
+                .then(|| fs::read_dir(&self.folder))
+                .transpose()?
+                .into_iter()
+                .flatten()
+            {
                 let name = entry?.file_name();
-                let digits = name.to_str().and_then(|it| it.strip_prefix(&self.prefix)?.strip_suffix(".0"));
+                let digits =
+                    name.to_str().and_then(|it| it.strip_prefix(&self.prefix)?.strip_suffix(".0"));
                 references.extend(digits.and_then(|it| it.parse::<Reference>().ok()));
             }
             Ok(references)
@@ -100,7 +112,9 @@ impl EarlierFiles {
         while path(count).try_exists().map_err(|error| OutboxError::Disk(path(count), error))? {
             count += 1;
         }
-        let read = |last| read(&path(last), last, reference).map_err(|it| OutboxError::Disk(path(last), it));
+        let read = |last| {
+            read(&path(last), last, reference).map_err(|it| OutboxError::Disk(path(last), it))
+        };
         count.checked_sub(1).map(read).transpose()
     }
 }

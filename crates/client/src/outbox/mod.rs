@@ -102,7 +102,8 @@ impl Outbox {
     /// Whether `path` is named like a file in which an outbox keeps final answers.
     pub fn owns(path: &Path) -> bool {
         let is_in_books = path.parent().is_some_and(|it| it.ends_with(BOOKS));
-        earlier::is_earlier_file(path) || (is_in_books && path.extension().is_some_and(|it| it == "told"))
+        earlier::is_earlier_file(path)
+            || (is_in_books && path.extension().is_some_and(|it| it == "told"))
     }
 
     /// Submits the order, or gives the outcome that its reference already has, with the transfer
@@ -116,9 +117,13 @@ impl Outbox {
         order: &Order,
         sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
     ) -> Result<(Transfer, Result<Verified<Receipt>, SubmitError>), E> {
-        let has_ended = |it: &Receipt| matches!(reason_of(it), Some(Rejection::NoHold | Rejection::HoldExpired));
+        let has_ended = |it: &Receipt| {
+            matches!(reason_of(it), Some(Rejection::NoHold | Rejection::HoldExpired))
+        };
         match self.answer(order, &Scope::default(), true, sign).await? {
-            OutboxAnswer::Used(used) => Ok(used.answer_to(order).map(|(sent, it)| (sent, Ok(it)))?),
+            OutboxAnswer::Used(used) => {
+                Ok(used.answer_to(order).map(|(sent, it)| (sent, Ok(it)))?)
+            }
             OutboxAnswer::Open(sent, Ok(it)) if !(sent.resolves() && has_ended(&it)) => {
                 Err(OutboxError::Unpaid((sent, it).into()).into())
             }
@@ -177,7 +182,11 @@ impl Outbox {
     }
 
     /// What has used up the key in any of these wallets so far. It sends nothing.
-    pub async fn find(&self, wallets: &[WalletId], key: Reference) -> Result<Option<Used>, OutboxError> {
+    pub async fn find(
+        &self,
+        wallets: &[WalletId],
+        key: Reference,
+    ) -> Result<Option<Used>, OutboxError> {
         self.find_since(wallets, key, Instant::now()).await
     }
 
@@ -189,14 +198,21 @@ impl Outbox {
         moment: Instant,
     ) -> Result<Option<Used>, OutboxError> {
         let wallets = &self.wallets(wallets.iter().copied());
-        let query = Query { key, wallets, moment, is_strict: true, heeds_folder: true, at_hand: None };
-        let Found::Used(used) = self.search(query, self.read_timeout()).await? else { return Ok(None) };
+        let query =
+            Query { key, wallets, moment, is_strict: true, heeds_folder: true, at_hand: None };
+        let Found::Used(used) = self.search(query, self.read_timeout()).await? else {
+            return Ok(None);
+        };
         Ok(Some(used))
     }
 
     /// Call this before you act on a receipt that you got in another way, as from [`Client::submit`].
     /// If it rejects a draft of this outbox for good, that then outlasts an accepted loss.
-    pub async fn note_receipt(&self, sent: &Transfer, receipt: &Verified<Receipt>) -> Result<(), OutboxError> {
+    pub async fn note_receipt(
+        &self,
+        sent: &Transfer,
+        receipt: &Verified<Receipt>,
+    ) -> Result<(), OutboxError> {
         let (entry, used) = (receipt.entry(), Used::Settled(sent.clone(), receipt.clone()));
         for (id, claim) in sent.claims() {
             let is_entered = !sent.book_entries(id, entry.position, entry.outcome).is_empty();

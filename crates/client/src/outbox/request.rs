@@ -43,7 +43,11 @@ pub(super) struct Request<'a> {
 
 impl<'a> Request<'a> {
     /// The request of a note that carries an answer over.
-    pub async fn for_book(outbox: &'a Outbox, order: &Order, scope: &Scope) -> Result<Self, OutboxError> {
+    pub async fn for_book(
+        outbox: &'a Outbox,
+        order: &Order,
+        scope: &Scope,
+    ) -> Result<Self, OutboxError> {
         let client = &outbox.client;
         // Only a network's own validators can say what has been paid on it.
         if order.network != client.network().committee().network() {
@@ -59,15 +63,29 @@ impl<'a> Request<'a> {
         }
         let place = |&wallet: &WalletId| {
             let place = order.signers.iter().position(|it| it.wallet == wallet);
-            u8::try_from(place.ok_or(TransferError::MissingSignature)?).or(Err(TransferError::SurplusSignature))
+            u8::try_from(place.ok_or(TransferError::MissingSignature)?)
+                .or(Err(TransferError::SurplusSignature))
         };
         let claimants = claiming.iter().map(place).collect::<Result<_, _>>()?;
         let others = scope.searched.iter().filter(|it| !claiming.contains(it));
         let wallets = outbox.wallets(claiming.iter().chain(others).copied());
-        Ok(Self { outbox, order, wallets, claimants, lifetime, cut_off, heeds_folder: false, notes_ids: false })
+        Ok(Self {
+            outbox,
+            order,
+            wallets,
+            claimants,
+            lifetime,
+            cut_off,
+            heeds_folder: false,
+            notes_ids: false,
+        })
     }
 
-    pub async fn new(outbox: &'a Outbox, order: &Order, scope: &Scope) -> Result<Self, OutboxError> {
+    pub async fn new(
+        outbox: &'a Outbox,
+        order: &Order,
+        scope: &Scope,
+    ) -> Result<Self, OutboxError> {
         Ok(Self { heeds_folder: true, ..Self::for_book(outbox, order, scope).await? })
     }
 
@@ -76,7 +94,8 @@ impl<'a> Request<'a> {
         self.outbox.check_version().await?;
         // A hold owns its reference. Every desk would give that one, and get the first desk's receipt.
         if let Action::Settle { hold, .. } | Action::Release { hold, .. } = self.order.action
-            && Box::pin(self.outbox.client.find_hold(hold)).await?.record.transfer.reference() == self.order.reference
+            && Box::pin(self.outbox.client.find_hold(hold)).await?.record.transfer.reference()
+                == self.order.reference
         {
             return Err(OutboxError::ReferenceInUse(hold));
         }
@@ -114,11 +133,14 @@ impl<'a> Request<'a> {
             signatures += 1;
             match self.submit(&sent).await {
                 Ok(receipt) if receipt.entry().outcome == Outcome::Applied => {
-                    let (used, claiming) = (Used::Settled(sent, receipt), &self.wallets[..self.claimants.len()]);
+                    let (used, claiming) =
+                        (Used::Settled(sent, receipt), &self.wallets[..self.claimants.len()]);
                     tell(&used, self.order.reference, claiming).await?;
                     return Ok(OutboxAnswer::Used(used));
                 }
-                unknown @ Err(SubmitError::Unknown(_)) => return Ok(OutboxAnswer::Open(sent, unknown)),
+                unknown @ Err(SubmitError::Unknown(_)) => {
+                    return Ok(OutboxAnswer::Open(sent, unknown));
+                }
                 result => last = Some((sent, result)),
             }
         }
@@ -150,8 +172,16 @@ impl<'a> Request<'a> {
             deadline = deadline.min(cut_off) - CUT_OFF_SPREAD.mul_f64(rand::random());
         }
         let key = self.order.reference;
-        let claims = self.claimants.iter().zip(heads).map(|(&signer, &head)| BookClaim { signer, head, key });
-        let order = Order { deadline: deadline.not_claiming(), claims: claims.collect(), ..self.order.clone() };
+        let claims = self.claimants.iter().zip(heads).map(|(&signer, &head)| BookClaim {
+            signer,
+            head,
+            key,
+        });
+        let order = Order {
+            deadline: deadline.not_claiming(),
+            claims: claims.collect(),
+            ..self.order.clone()
+        };
         Ok(unsigned(&order)?)
     }
 
@@ -196,7 +226,11 @@ impl<'a> Request<'a> {
     }
 
     /// A book that cannot be read leaves the key's outcome unknown.
-    pub fn unknown(&self, sent: Option<Transfer>, error: OutboxError) -> Result<OutboxAnswer, OutboxError> {
+    pub fn unknown(
+        &self,
+        sent: Option<Transfer>,
+        error: OutboxError,
+    ) -> Result<OutboxAnswer, OutboxError> {
         let OutboxError::Unchecked(cause) = error else { return Err(error) };
         tracing::warn!(%cause, "cannot learn whether a reference has been paid");
         let attempt = sent.map_or_else(|| unsigned(&self.order), Ok)?;
@@ -207,7 +241,8 @@ impl<'a> Request<'a> {
 
 fn not_paid_so_far(sent: Transfer, result: Result<Verified<Receipt>, SubmitError>) -> OutboxAnswer {
     // An earlier release's connector has claimed the key, from a wallet that is not searched here.
-    let is_taken = result.as_ref().is_ok_and(|it| reason_of(it) == Some(Rejection::DuplicateReference));
+    let is_taken =
+        result.as_ref().is_ok_and(|it| reason_of(it) == Some(Rejection::DuplicateReference));
     let result = if is_taken { Err(SubmitError::Unknown(sent.id())) } else { result };
     OutboxAnswer::Open(sent, result)
 }

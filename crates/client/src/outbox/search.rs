@@ -37,7 +37,11 @@ pub(super) enum Found {
 
 impl Outbox {
     /// Keeps asking for `patience`. A "no" is synced before it is given, so that it outlasts an accepted loss.
-    pub(super) async fn search(&self, mut query: Query<'_>, patience: Duration) -> Result<Found, OutboxError> {
+    pub(super) async fn search(
+        &self,
+        mut query: Query<'_>,
+        patience: Duration,
+    ) -> Result<Found, OutboxError> {
         let began = Instant::now();
         loop {
             match search_once(&self.client, &query).await {
@@ -58,7 +62,11 @@ impl Outbox {
     }
 }
 
-pub(super) async fn tell(used: &Used, key: Reference, wallets: &[Arc<Wallet>]) -> Result<(), OutboxError> {
+pub(super) async fn tell(
+    used: &Used,
+    key: Reference,
+    wallets: &[Arc<Wallet>],
+) -> Result<(), OutboxError> {
     for wallet in wallets.iter().filter(|_| used.is_final_no()) {
         wallet.told.add(vec![(key, used.id())]).await?;
     }
@@ -66,14 +74,20 @@ pub(super) async fn tell(used: &Used, key: Reference, wallets: &[Arc<Wallet>]) -
 }
 
 /// Brings several books up to date side by side.
-pub(super) async fn catch_up(wallets: &[Arc<Wallet>], moment: Option<Instant>) -> Result<(), OutboxError> {
+pub(super) async fn catch_up(
+    wallets: &[Arc<Wallet>],
+    moment: Option<Instant>,
+) -> Result<(), OutboxError> {
     let behind = Vec::from_iter(wallets.iter().filter(|it| !it.book.has_snapshot(moment)).cloned());
     let catch_up = |wallet: Arc<Wallet>| async move { wallet.catch_up(moment).await.map(drop) };
     stream::iter(behind).map(catch_up).buffer_unordered(BOOKS_AT_ONCE).try_collect().await
 }
 
 /// Also gives the wallets whose key that transfer has used up.
-async fn search_once(client: &Client, query: &Query<'_>) -> Result<(Found, Vec<Arc<Wallet>>), OutboxError> {
+async fn search_once(
+    client: &Client,
+    query: &Query<'_>,
+) -> Result<(Found, Vec<Arc<Wallet>>), OutboxError> {
     let (key, moment) = (query.key, query.is_strict.then_some(query.moment));
     if query.wallets.len() > 1 {
         Box::pin(catch_up(query.wallets, moment)).await?;
@@ -107,7 +121,13 @@ async fn search_once(client: &Client, query: &Query<'_>) -> Result<(Found, Vec<A
         entries.sort_by_key(|(entry, _)| entry.position());
         for same in entries.chunk_by(|one, other| one.0 == other.0) {
             let (entry, first) = same[0];
-            let used = first.record(entry, query.at_hand).await?.unwrapped(client, key).await?;
+            let mut used = first.record(entry, query.at_hand).await?.unwrapped(client, key).await?;
+            // A veto gives way to the rejection for which it stands.
+            if let (Used::Settled(veto, _), Some(id)) = (&used, first.told.get(key))
+                && Outbox::is_veto(veto)
+            {
+                used = Used::told_as(client, id).await?;
+            }
             candidates.extend(same.iter().map(|it| (used.clone(), it.1)));
         }
         Ok::<_, OutboxError>(candidates)

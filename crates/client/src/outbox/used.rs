@@ -39,7 +39,8 @@ impl Used {
 
     /// Whether it was applied, and is no note.
     pub fn is_paid(&self) -> bool {
-        matches!(self, Self::Settled(_, it) if it.entry().outcome == Outcome::Applied) && !self.is_note()
+        matches!(self, Self::Settled(_, it) if it.entry().outcome == Outcome::Applied)
+            && !self.is_note()
     }
 
     /// Whether it is a note.
@@ -55,11 +56,15 @@ impl Used {
     /// Whether a caller that hears of it may pay anew under another key.
     pub(super) fn is_final_no(&self) -> bool {
         let Self::Settled(transfer, receipt) = self else { return true };
-        receipt.entry().outcome != Outcome::Applied || (self.is_note() && transfer.memo() == CANCELLED)
+        receipt.entry().outcome != Outcome::Applied
+            || (self.is_note() && transfer.memo() == CANCELLED)
     }
 
     /// Its transfer and its receipt, if they answer this order.
-    pub(super) fn answer_to(self, order: &Order) -> Result<(Transfer, Verified<Receipt>), OutboxError> {
+    pub(super) fn answer_to(
+        self,
+        order: &Order,
+    ) -> Result<(Transfer, Verified<Receipt>), OutboxError> {
         let (is_repeat, is_note, id) = (self.is_repeat(order), self.is_note(), self.id());
         match self {
             Self::Settled(transfer, receipt) if is_repeat => Ok((transfer, receipt)),
@@ -70,9 +75,14 @@ impl Used {
     }
 
     /// Replaces a note that carries an older transfer over by that transfer.
-    pub(super) async fn unwrapped(self, client: &Client, key: Reference) -> Result<Self, ReadError> {
+    pub(super) async fn unwrapped(
+        self,
+        client: &Client,
+        key: Reference,
+    ) -> Result<Self, ReadError> {
         let Self::Settled(note, _) = &self else { return Ok(self) };
-        let named = str::from_utf8(note.memo()).ok().and_then(|it| it.strip_prefix(CARRIED)?.parse().ok());
+        let named =
+            str::from_utf8(note.memo()).ok().and_then(|it| it.strip_prefix(CARRIED)?.parse().ok());
         let Some(id) = named.filter(|_| self.is_note()) else { return Ok(self) };
         Ok(match Box::pin(Self::told_as(client, id)).await? {
             // Any one key of a policy can sign a note, and must not make another key look paid.
@@ -102,7 +112,9 @@ pub(super) async fn outcome_of(
         match client.lookup(id).await? {
             Resolution::Settled(transfer, receipt) => return Ok(Some((transfer, receipt))),
             Resolution::Expired(_) | Resolution::Absent => return Ok(None),
-            Resolution::Pending if id.id.deadline() > client.confirm_present().await? + BEYOND_ANY_LIFETIME => {
+            Resolution::Pending
+                if id.id.deadline() > client.confirm_present().await? + BEYOND_ANY_LIFETIME =>
+            {
                 return Ok(None);
             }
             Resolution::Pending => {
@@ -142,8 +154,11 @@ impl Outbox {
 
 fn repeats(first: &Transfer, mut action: Action, deadline: Timestamp, memo: &[u8]) -> bool {
     let first_action = first.action();
-    if let (Action::Hold { terms }, Ok(Action::Hold { terms: firsts })) = (&mut action, &first_action) {
-        let [life, first_life] = [terms.expiry.since(deadline), firsts.expiry.since(first.deadline())];
+    if let (Action::Hold { terms }, Ok(Action::Hold { terms: firsts })) =
+        (&mut action, &first_action)
+    {
+        let [life, first_life] =
+            [terms.expiry.since(deadline), firsts.expiry.since(first.deadline())];
         let gap = Duration::from_micros(terms.expiry.0.abs_diff(firsts.expiry.0));
         if gap.min(life.abs_diff(first_life)) <= BEYOND_ANY_LIFETIME {
             terms.expiry = firsts.expiry;

@@ -87,7 +87,10 @@ impl Wallet {
         // One look at a name that is absent takes less time than a change of threads.
         let earlier = if self.has_earlier_files().await? { self.files.latest(key)? } else { None };
         let earlier = earlier.filter(|it| it.belongs_to(self.id)).map(Kept::Earlier);
-        Ok(earlier.into_iter().chain(self.told.get(key).filter(|_| !is_in_book).map(Kept::Told)).collect())
+        Ok(earlier
+            .into_iter()
+            .chain(self.told.get(key).filter(|_| !is_in_book).map(Kept::Told))
+            .collect())
     }
 
     /// The transfer of an entry. `at_hand` may be that one.

@@ -86,9 +86,15 @@ impl Client {
                 let page = with_retries(|| validator.book_entries(query)).await?;
                 let count = page.entries.len() as u64;
                 expect((1..=end - from).contains(&count), "the page is not the one asked for")?;
-                expect(page.head_before.after(&page.entries) == head, "the entries are not the book's")?;
+                expect(
+                    page.head_before.after(&page.entries) == head,
+                    "the entries are not the book's",
+                )?;
                 let (oldest, end) = (page.entries[0], end - count);
-                expect(end == from || oldest.key().is_some(), "the page ends among the opening entries")?;
+                expect(
+                    end == from || oldest.key().is_some(),
+                    "the page ends among the opening entries",
+                )?;
                 let origin = Origin::Position(oldest.position());
                 cursor = BookCursor { wallet, head: page.head_before, end, origin };
                 verified.fetch_add(1, Relaxed);
@@ -131,7 +137,8 @@ impl Client {
             let (mut entries, mut left, mut cursor) = (Vec::new(), count, Some(*positions.end()));
             while left > 0 {
                 expect(cursor.is_some(), "a debit was left out")?;
-                let newest = StatementQuery::newest(wallet, currency, left.min(PAGE_DEBITS) as usize);
+                let newest =
+                    StatementQuery::newest(wallet, currency, left.min(PAGE_DEBITS) as usize);
                 let query = StatementQuery { cursor, proofs: true, debits: true, ..newest };
                 let page = with_retries(|| validator.statement(query)).await?;
                 let are_within = page.records.iter().all(|it| positions.contains(&it.position));

@@ -78,7 +78,8 @@ impl WalletFollower {
         let is_due =
             latest.count != count || self.checked.is_none_or(|it| it.elapsed() > LONG_SILENCE);
         if let Some(timestamp) = timestamp.filter(|_| is_due) {
-            if !self.client.leads_to((height, timestamp), (latest.height, latest.timestamp)).await? {
+            if !self.client.leads_to((height, timestamp), (latest.height, latest.timestamp)).await?
+            {
                 return Err(ReadError::Undone);
             }
             self.checked = Some(Instant::now());

@@ -15,7 +15,9 @@ fn key(random: &mut StdRng) -> Reference {
     match random.random_range(0..100) {
         0 => Reference([[0; 16], [u8::MAX; 16]][random.random_range(0..2)]),
         1..10 => Reference::from_text(&format!("FEE-{}", random.random_range(0..5))).unwrap(),
-        10..50 => Reference::from_text(&format!("INV-{}", random.random_range(0..200_000))).unwrap(),
+        10..50 => {
+            Reference::from_text(&format!("INV-{}", random.random_range(0..200_000))).unwrap()
+        }
         _ => Reference(random.random()),
     }
 }
@@ -57,7 +59,8 @@ fn copy_of(entries: &Index) -> Copy {
 fn it_answers_as_a_plain_map_through_merges_and_restarts() {
     for seed in 0..8 {
         let (folder, random) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
-        let (shelf, mut index, mut map) = (shelf(folder.path()), Index::default(), PlainMap::default());
+        let (shelf, mut index, mut map) =
+            (shelf(folder.path()), Index::default(), PlainMap::default());
         for step in 0..60 {
             let sizes = [0, 1, 127, 128, 129, 2047, 2048, 2049, 9000, random.random_range(0..5000)];
             let count = sizes[random.random_range(0..sizes.len())];
@@ -85,7 +88,8 @@ fn a_run_that_ends_at_any_boundary_has_all_its_keys() {
     let folder = tempfile::tempdir().unwrap();
     for count in [1, 127, 128, 129, 2047, 2048, 2049, 4096, 8192, 8193_u128] {
         let key = |number: u128| Reference((u128::MAX - 2 * number).to_be_bytes());
-        let entries = Vec::from_iter((0..count).map(|it| BookEntry::new(key(it), Position(7), true)));
+        let entries =
+            Vec::from_iter((0..count).map(|it| BookEntry::new(key(it), Position(7), true)));
         let mut index = Index::default();
         index.add(folder.path(), entries.clone()).unwrap();
         assert!(entries.iter().all(|&it| index.get(it.key().unwrap()).unwrap() == Some(it)));
@@ -154,12 +158,17 @@ fn damage_anywhere_is_an_error_and_never_a_missing_key() {
         }
         fs::write(path, &bytes).unwrap();
         if let Some(copy) = shelf.load().filter(|_| bytes != sound) {
-            let found = Vec::from_iter(map.0.iter().map(|(&key, &it)| copy.get(key).map(|got| got == Some(it))));
+            let found = Vec::from_iter(
+                map.0.iter().map(|(&key, &it)| copy.get(key).map(|got| got == Some(it))),
+            );
             assert!(found.iter().any(Result::is_err) && found.into_iter().flatten().all(|it| it));
         }
         fs::write(path, sound).unwrap();
     }
-    assert!(Shelf { first_head: Head([3; 20]), ..shelf.clone() }.load().is_none() && shelf.load().is_some());
+    assert!(
+        Shelf { first_head: Head([3; 20]), ..shelf.clone() }.load().is_none()
+            && shelf.load().is_some()
+    );
 }
 
 #[test]

@@ -1,0 +1,81 @@
+//! `tidewater cancel`.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use serde_json::json;
+use tidewater_client::{OutboxAnswer, OutboxError, Scope, Used};
+use tidewater_protocol::Transfer;
+
+use super::outbox_folder::OutboxOptions;
+use super::receipt::Keep;
+use super::terms::{self, NamedReference};
+use super::verdict::Verdict;
+use crate::connection::Connection;
+use crate::output::{self, Ending, MayBePaid, Output};
+use crate::wallet_file;
+
+#[derive(Args)]
+pub struct Cancel {
+    /// A key file of the wallet that would pay. Any one key of a policy will do.
+    #[arg(long, value_name = "FILE")]
+    from: PathBuf,
+    /// The payment's reference.
+    #[arg(long, value_name = "TEXT")]
+    reference: NamedReference,
+    #[command(flatten)]
+    outbox: OutboxOptions,
+    #[command(flatten)]
+    keep: Keep,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Cancel {
+    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let (client, payer) = (self.connection.client().await?, wallet_file::read(&self.from)?);
+        client.read_with(payer.wallet, &payer.key).context(MayBePaid)?;
+        let outbox = self.outbox.open_for(&client, &self.connection, &[payer.signatory()]).await?;
+        let sign = async |note: &Transfer| terms::sign(note, &[&payer.key]).context(MayBePaid);
+        let scope = Scope::default();
+        let cancelling = outbox.cancel(payer.signatory(), self.reference.bytes, &scope, sign);
+        let verdict = match terms::explaining(terms::RUN_AGAIN.into(), cancelling).await? {
+            OutboxAnswer::Used(used) => return self.conclude(used, &client, output),
+            OutboxAnswer::Open(note, Ok(receipt)) => {
+                Verdict::unpaid(&note, receipt.entry().outcome)
+            }
+            OutboxAnswer::Open(note, result) => Verdict::new((&note).into(), Some(&note), result),
+        };
+        output::note(format_args!("It is not cancelled yet, and may still be paid.\n"));
+        verdict.show(&client.network().committee(), output)
+    }
+
+    fn conclude(
+        &self,
+        used: Used,
+        client: &tidewater_client::Client,
+        output: Output,
+    ) -> anyhow::Result<Ending> {
+        let (ending, headline) = match used.is_paid() {
+            true => (Ending::TooLate, "Too late: this reference has been paid."),
+            false => {
+                (Ending::Success, "Nothing was paid under this reference, and nothing will be.")
+            }
+        };
+        _ = output.say(format_args!("{headline}\n"));
+        match used {
+            Used::Settled(transfer, receipt) => {
+                self.keep.conclude(
+                    Verdict::new((&transfer).into(), Some(&transfer), Ok(receipt)),
+                    client,
+                    output,
+                )?;
+            }
+            Used::Undone(id) => {
+                _ = output.show(&json!({ "id": id, "status": "undone" }), OutboxError::Undone(id))
+            }
+        }
+        Ok(ending)
+    }
+}
