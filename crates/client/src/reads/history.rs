@@ -158,7 +158,7 @@ impl Client {
     ) -> Result<Reading<T>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
             let verified = AtomicU32::new(0);
-            let walk = |validator| history_from(&roster, validator, start, end, keep, &verified);
+            let walk = |it| history_from(&roster, Arc::as_ref(it), start, end, keep, &verified);
             race(self.directory(), &roster, &verified, walk).await
         };
         self.in_newest_epoch(read).await
