@@ -1,0 +1,144 @@
+//! The Rust SDK's outbox. Each copy is one value, which lives until it is stopped.
+
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use tidewater_client::{
+    Client, Outbox, OutboxAnswer, OutboxError, Scope, SubmitError, Used, with_reference,
+};
+use tidewater_protocol::{
+    Action, Currency, HoldTerms, Leg, Order, Reference, Signatory, Timestamp, Transfer, WalletKey,
+};
+
+use super::scenario::NamedLeg;
+use super::{Answer, Program, Step, World, run_all};
+
+#[test]
+fn the_sdk_pays_once() {
+    run_all::<Sdk>();
+}
+
+#[derive(Default)]
+pub struct Sdk(Mutex<HashMap<String, (Client, Outbox)>>);
+
+impl Sdk {
+    /// The step's copy, with the keys that are to sign.
+    fn open(&self, world: &World, step: &Step) -> (Client, Outbox, Vec<(Signatory, WalletKey)>) {
+        let _runtime = world.runtime.enter();
+        let start = || {
+            let client = world.folder.client();
+            (client.clone(), Outbox::new(client, world.files_of(&step.outbox)))
+        };
+        let (client, outbox) =
+            self.0.lock().unwrap().entry(step.outbox.clone()).or_insert_with(start).clone();
+        let mut names = Vec::from_iter(step.legs.iter().map(|leg| (&*leg.from, &*leg.from)));
+        if step.legs.is_empty() {
+            names = step.key_names().into_iter().map(|key| (step.giver(), key)).collect();
+            client.read_as(world.wallet(step.giver()), &world.key(names[0].1));
+        }
+        step.payers.iter().for_each(|it| client.read_as(world.wallet(it), &world.key(it)));
+        let key = |(wallet, key)| {
+            (Signatory { wallet: world.wallet(wallet), key: world.wallet(key) }, world.key(key))
+        };
+        (client, outbox, names.into_iter().map(key).collect())
+    }
+}
+
+impl Program for Sdk {
+    fn run(&self, world: &World, step: &Step) -> Answer {
+        let (client, outbox, keys) = self.open(world, step);
+        let signers = Vec::from_iter(keys.iter().map(|it| it.0));
+        let sign =
+            move |draft: &Transfer| std::future::ready(Ok::<_, OutboxError>(sign(draft, &keys)));
+        // Each call must be able to move to another thread.
+        let call = if step.verb == "cancel" {
+            let key = Reference::from_text(&step.key).unwrap();
+            async move { of_cancel(outbox.cancel(signers[0], key, &Scope::default(), sign).await) }
+                .boxed()
+        } else {
+            let order = world.runtime.block_on(order(world, &client, step, signers));
+            async move { outbox.submit(&order, sign).await.map_or_else(of_error, |it| of_result(it.1)) }.boxed()
+        };
+        world.runtime.block_on(call)
+    }
+
+    fn kill(&self, world: &World, step: &Step) -> Transfer {
+        let (client, outbox, keys) = self.open(world, step);
+        let order = world.runtime.block_on(order(
+            world,
+            &client,
+            step,
+            keys.iter().map(|it| it.0).collect(),
+        ));
+        sign(&world.runtime.block_on(outbox.store(&order)).unwrap().into_transfer(), &keys)
+    }
+
+    fn stop(&self, outbox: &str) {
+        self.0.lock().unwrap().remove(outbox);
+    }
+}
+
+fn sign(draft: &Transfer, keys: &[(Signatory, WalletKey)]) -> Transfer {
+    keys.iter().fold(draft.clone(), |it, (_, key)| key.cosign(&it).unwrap())
+}
+
+async fn order(world: &World<'_>, client: &Client, step: &Step, signers: Vec<Signatory>) -> Order {
+    let leg = |NamedLeg { from, to, amount }| Leg {
+        from: world.wallet(&from),
+        to: world.wallet(&to),
+        currency: Currency::USD,
+        amount,
+    };
+    let only = NamedLeg { from: step.from.clone(), to: step.to.clone(), amount: step.amount };
+    let legs = if step.legs.is_empty() { vec![only] } else { step.legs.clone() };
+    let (legs, now) = (legs.into_iter().map(leg).collect(), client.now().await);
+    let hold = async || client.find_hold(world.named(&step.hold)).await.unwrap();
+    let mut order = match step.verb.as_str() {
+        "settle" => client.settle(signers[0], &hold().await, vec![step.amount], None).await,
+        "release" => client.release(signers[0], &hold().await).await,
+        "hold" => {
+            let (resolver, expiry) =
+                (world.wallet(&step.resolver), now + Duration::from_secs(step.life_s));
+            let terms = HoldTerms { legs, resolver, expiry, lock: None }.into();
+            client.order_for(signers, Action::Hold { terms }).await
+        }
+        _ => client.order_for(signers, Action::Pay { legs }).await,
+    };
+    order.memo = step.memo.clone().into();
+    if let Some(ms) = step.cut_off_ms {
+        order.deadline = Timestamp(now.0.saturating_add_signed(ms * 1000));
+    }
+    with_reference(order, &step.key).unwrap()
+}
+
+fn of_result(
+    result: Result<tidewater_protocol::Verified<tidewater_protocol::Receipt>, SubmitError>,
+) -> Answer {
+    match result {
+        Ok(receipt) => Answer::of(&receipt),
+        Err(error @ SubmitError::Unknown(_)) => Answer::bare("error", error),
+        Err(error) => Answer::bare("unpaid", error),
+    }
+}
+
+fn of_error(error: OutboxError) -> Answer {
+    match error {
+        OutboxError::ReferenceInUse(_) | OutboxError::Cancelled(_) => {
+            Answer::bare("conflict", error)
+        }
+        OutboxError::Unpaid(_) => Answer::bare("unpaid", error),
+        _ => Answer::bare("error", error),
+    }
+}
+
+fn of_cancel(answer: Result<OutboxAnswer, OutboxError>) -> Answer {
+    match answer {
+        Ok(OutboxAnswer::Used(used)) if used.is_note() => {
+            Answer { word: "cancelled", id: Some(used.id()), reason: String::new() }
+        }
+        Ok(OutboxAnswer::Used(Used::Settled(_, receipt))) => Answer::of(&receipt),
+        other => Answer::bare("error", format!("{other:?}")),
+    }
+}
