@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use tidewater_client::{
-    Client, Outbox, OutboxAnswer, OutboxError, Scope, SubmitError, Used, with_reference,
+    Client, Outbox, OutboxAnswer, OutboxError, Reason, Scope, SubmitError, Used, with_reference,
 };
 use tidewater_protocol::{
-    Action, Currency, HoldTerms, Leg, Order, Reference, Signatory, Timestamp, Transfer, WalletKey,
+    Action, Currency, HoldTerms, Leg, Order, Receipt, Reference, Signatory, Timestamp, Transfer,
+    Verified, WalletKey,
 };
 
 use super::scenario::NamedLeg;
@@ -113,12 +114,13 @@ async fn order(world: &World<'_>, client: &Client, step: &Step, signers: Vec<Sig
     with_reference(order, &step.key).unwrap()
 }
 
-fn of_result(
-    result: Result<tidewater_protocol::Verified<tidewater_protocol::Receipt>, SubmitError>,
-) -> Answer {
+fn of_result(result: Result<Verified<Receipt>, SubmitError>) -> Answer {
     match result {
         Ok(receipt) => Answer::of(&receipt),
         Err(error @ SubmitError::Unknown(_)) => Answer::bare("error", error),
+        Err(SubmitError::Refused(it)) if it.reason == Reason::NoHold => {
+            Answer::bare("hold_ended", it)
+        }
         Err(error) => Answer::bare("unpaid", error),
     }
 }
