@@ -181,13 +181,15 @@ impl AccountStatement {
             time: date(record.date()),
             position: Some(record.position.0),
             id: Some(record.transfer.id()),
-            reference: record.reference().map(|it| it.to_text()).unwrap_or_default(),
+            reference: record.reference_text().unwrap_or_default(),
             counterparty: Some(*counterparty),
             amount: self.decimal(*amount),
             balance: self.decimal(*balance),
             memo: record.transfer.memo_text(),
             hold: hold_of(&record.transfer),
-            resolver_reference: record.resolver_reference().map(|it| it.to_text()),
+            resolver_reference: record
+                .resolver_reference()
+                .map(|_| record.transfer.reference_text()),
         })
     }
 }

@@ -82,6 +82,12 @@ impl LogRecord {
         }
     }
 
+    /// The same for people, with the text that travels beside a long reference.
+    pub fn reference_text(&self) -> Option<String> {
+        let named = if self.transfer.resolves() { self.hold.as_ref()? } else { &self.transfer };
+        Some(named.reference_text())
+    }
+
     /// The resolver's own name for the order by which it has ended a hold, unless that is the hold's.
     pub fn resolver_reference(&self) -> Option<Reference> {
         let own = Some(self.transfer.reference()).filter(|&it| Some(it) != self.reference())?;

@@ -155,7 +155,7 @@ fn row(statement: &AccountStatement, line: &StatementLine) -> [String; 7] {
             Some(hold) if line.counterparty == WalletId::HELD => format!("hold {hold}"),
             _ => line.counterparty.to_string(),
         },
-        line.record.reference().map_or("(not in this proof)".into(), |it| it.to_text()),
+        line.record.reference_text().unwrap_or("(not in this proof)".into()),
         describe::memo(&line.record.transfer),
     ]
 }

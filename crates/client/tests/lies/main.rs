@@ -2,6 +2,7 @@
 //! truth that it was made from, so that a test cannot pass by refusing everything.
 
 mod accounts;
+mod books;
 mod epochs;
 mod formulas;
 mod pace;

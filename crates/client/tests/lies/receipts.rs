@@ -269,7 +269,7 @@ async fn nor_does_an_outbox_free_its_reference() {
     let order = own.order_for(usual.signers().collect(), usual.action().unwrap()).await;
     let store = async |client: &Client| {
         let stored = Outbox::new(client.clone(), folder.path()).store(&order).await;
-        stored.map(|it| it.into_transfer().id())
+        stored.map(|it| Vec::from_iter(it.into_transfer().claims()))
     };
     let first = store(&own).await.unwrap();
     let second = store(&other).await;

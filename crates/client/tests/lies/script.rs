@@ -157,7 +157,8 @@ pub fn record(
     record_at(keys, position, time_of(position + 1), transfer, outcome)
 }
 
-fn record_at(
+/// The same, in a block of this time.
+pub fn record_at(
     keys: &TestNetwork,
     position: u64,
     timestamp: Timestamp,

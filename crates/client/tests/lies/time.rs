@@ -4,8 +4,10 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
 use tidewater_client::Outbox;
-use tidewater_protocol::{Balance, DebitCount, Height, Order, Position, Timestamp};
-use tidewater_rpc::{BalanceAnswer, BalanceQuery, NodeStatus, proto};
+use tidewater_protocol::{
+    Balance, BookStatus, DebitCount, Head, Height, Order, Position, Timestamp,
+};
+use tidewater_rpc::{BalanceAnswer, BalanceQuery, BookAnswer, BookQuery, NodeStatus, proto};
 use tidewater_testkit::TestNetwork;
 
 use crate::script::{Script, client_of, payment_at, share, status};
@@ -25,6 +27,16 @@ pub fn telling_on(
 ) -> Script {
     let keys = std::sync::Arc::new(keys);
     let status = NodeStatus { executed_timestamp: in_status, ..status(&keys, 7) };
+    let signing = keys.clone();
+    let book = move |request: proto::GetBookRequest| {
+        let wallet = BookQuery::try_from(request).unwrap().wallet;
+        let head = Head::first(signing.committee.network(), wallet);
+        let status = BookStatus { wallet, head, count: 0, height: Height(7), timestamp };
+        vec![proto::GetBookResponse::from(BookAnswer {
+            status,
+            share: Some(share(&signing, signer, &status)),
+        })]
+    };
     let answer = move |request: proto::GetBalanceRequest| {
         let BalanceQuery { wallet, currency, signed, debits, .. } = request.try_into().unwrap();
         let balance = Balance {
@@ -42,7 +54,8 @@ pub fn telling_on(
         });
         vec![proto::GetBalanceResponse::from(BalanceAnswer { balance, cursor: None, share })]
     };
-    Script::default().always("GetStatus", proto::NodeStatus::from(status)).on("GetBalance", answer)
+    let script = Script::default().always("GetStatus", proto::NodeStatus::from(status));
+    script.on("GetBalance", answer).on("GetBook", book)
 }
 
 #[tokio::test]
