@@ -1,10 +1,7 @@
-//! Reads a file of payments as spreadsheets save it, and notices what they have done to its
-//! amounts and references. What could mean two things is refused, with its row's number.
+//! Reads a file of payments as spreadsheets save it. What could mean two things is refused, with its
+//! row's number.
 
-pub mod dates;
-mod months;
 mod numbers;
-pub mod respelling;
 mod sheet;
 
 use anyhow::ensure;

@@ -34,7 +34,17 @@ impl Mark {
     }
 }
 
-pub fn are_digits(text: &str) -> bool {
+/// Whether it is like `1.23457E+11`, which is what a spreadsheet leaves of a long number.
+pub fn is_rounded(text: &str) -> bool {
+    text.split_once(['E', 'e']).is_some_and(|(digits, exponent)| {
+        let digits = digits.trim_start_matches('-');
+        text.contains(['.', ',', '+'])
+            && Mark::Point.read(digits).or_else(|| Mark::Comma.read(digits)).is_some()
+            && are_digits(exponent.trim_start_matches(['+', '-']))
+    })
+}
+
+fn are_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
 }
 

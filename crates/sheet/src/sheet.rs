@@ -10,8 +10,8 @@ use tidewater_protocol::{
     Action, Committee, Currency, Leg, Order, Reference, Signatory, Timestamp, WalletId,
 };
 
-use super::numbers::{Amounts, Mark, are_digits};
-use super::{report, respelling};
+use super::numbers::{Amounts, Mark, is_rounded};
+use super::report;
 
 /// The first three are required.
 const COLUMNS: [&str; 5] = ["to", "amount", "reference", "currency", "memo"];
@@ -43,13 +43,6 @@ pub struct Row {
     pub leg: Leg,
     /// What to give the payer.
     pub instruction: Instruction,
-}
-
-impl Row {
-    /// Who gets it: a wallet, or one of its customers.
-    pub fn payee(&self) -> Payee {
-        Payee::of(self.leg.to, &self.instruction.memo)
-    }
 }
 
 struct Header {
@@ -84,8 +77,7 @@ impl Layout {
         let (mut amounts, mut lines) = (Amounts::new(self.decimal), HashMap::new());
         for (line, cells, typed) in records(&text, header.separator) {
             if line > first {
-                let row = (header.check_quotes(&cells, typed))
-                    .and_then(|()| header.check_commas(&cells, typed))
+                let row = header.check_quotes(&cells, typed)
                     .and_then(|()| {
                         self.row(line, &header, &cells, &mut amounts, (from, committee))
                     });
@@ -156,7 +148,7 @@ impl Layout {
         let reference = Reference::from_text(name)
             .with_context(|| format!("{name:?} is no reference: {}", Reference::FAULTS))?;
         ensure!(
-            !respelling::is_rounded(name),
+            !is_rounded(name),
             "a spreadsheet has rounded the reference to {name}; format that column as text"
         );
 
@@ -195,90 +187,22 @@ impl Header {
                 || cells.iter().all(|it| is_payee(it) || !has_payee(it)),
             "a quote that is not closed hides the next row"
         );
-        // Only quotes let a separator into a cell, and sound ones enclose all of that cell.
-        let mut quoted = cells.iter().filter(|it| it.contains(self.separator as char));
-        ensure!(
-            quoted.all(|it| typed.contains(&it.replace('"', "\"\""))),
-            "a quote that is not closed joins two cells"
-        );
-        Ok(())
-    }
-
-    /// A separator in a cell, typed without quotes, makes two cells of it. A row may leave out its last
-    /// cells, so its length proves nothing. Fails if it also has an amount with two such cells joined.
-    fn check_commas(&self, cells: &StringRecord, typed: &str) -> anyhow::Result<()> {
-        let [Some(to), Some(place), Some(reference), currency, _] = self.places else {
-            return Ok(());
-        };
-        let cell = |place: usize| cells.get(place).unwrap_or_default();
-        let (amount, next) = (cell(place), cell(place + 1));
-        let separator = self.separator as char;
-        let touch = |one, other| separator == ',' && typed.contains(&format!("{one},{other}"));
-        // Whether the row is sound if this cell has swallowed so many commas.
-        let can_shift = |first: usize, commas: usize| {
-            let moved = |it: usize| cell(if it > first { it + commas } else { it });
-            moved(to).parse::<Payee>().is_ok()
-                && !moved(reference).is_empty()
-                && currency.is_none_or(|it| moved(it).to_uppercase().parse::<Currency>().is_ok())
-        };
-        // As in `1,250.00 EUR for Q1`, `12,5 zł` and `1,250.-`.
-        let rest = next
-            .split(' ')
-            .next()
-            .unwrap_or(next)
-            .trim_end_matches(|it: char| !it.is_ascii_digit());
-        let joined = format!("{amount},{rest}");
-        let is_number = Mark::Point.read(&joined).is_some()
-            || (rest.len() <= 3 && Mark::Comma.read(&joined).is_some());
-        ensure!(
-            !(is_number && touch(amount, next) && can_shift(place, 1)),
-            "the amount could be {amount} or {joined}; write it with a decimal point and no comma"
-        );
-        // A text before the amount may have commas too. What then stands in its place is a whole number, or
-        // is spaced unlike the address, or makes the row too long.
-        let is_spaced = |it: usize| typed.contains(&format!("{}{separator} ", cell(it)));
-        let is_misshapen = || {
-            (place > 0 && is_spaced(place - 1) && !is_spaced(to)) || cells.len() > self.names.len()
-        };
-        let is_text = |&it: &usize| {
-            it != to && Some(it) != currency && !typed.contains(&format!("\"{}\"", cell(it)))
-        };
-        // With two of those signs, or in a date, no words around a later number make it a memo.
-        let is_split = || {
-            are_digits(amount)
-                && (is_misshapen() || (place > 0 && is_date(cell(place - 1), amount)))
-        };
-        let mut numbers = (place + 1..cells.len()).filter(|&it| {
-            could_be_amount(cell(it))
-                || (cell(it).contains(|it: char| it.is_ascii_digit()) && is_split())
-        });
-        let other =
-            numbers.find(|it| (0..place).filter(is_text).any(|text| can_shift(text, it - place)));
-        if let Some(other) = other.map(cell) {
-            ensure!(
-                !are_digits(amount) && !is_misshapen(),
-                "the amount could be {amount} or {other}; write it with its decimals, and quote a cell that has a {separator:?}"
-            );
-            // As in `Rest of 1,250.00`.
-            let before = cell(place - 1);
-            let is_the_end_of_a_sum = before.rsplit_once(' ').is_some_and(|(_, word)| {
-                let thousands = word.trim_start_matches(|it: char| !it.is_alphanumeric());
-                Mark::Point.read(&format!("{thousands},{amount}")).is_some()
-            });
-            ensure!(
-                !(is_the_end_of_a_sum && touch(before, amount)),
-                "the amount could be {amount} or {other}; quote the text before it, or put the amounts before the texts"
-            );
-        }
         Ok(())
     }
 
     /// A row's cells, in the order of the [`COLUMNS`].
     fn pick<'a>(&self, cells: &'a StringRecord) -> anyhow::Result<[&'a str; 5]> {
-        let cell = |place: Option<usize>| place.and_then(|it| cells.get(it)).unwrap_or_default();
-        let picked = self.places.map(cell);
+        ensure!(
+            cells.len() == self.names.len(),
+            "it has {} cells, and the row of the columns' names has {}; give every row all its \
+            cells, put quotes around a cell that has a {:?}, and delete totals and notes",
+            cells.len(),
+            self.names.len(),
+            self.separator as char
+        );
+        let picked = self.places.map(|place| place.map_or("", |it| &cells[it]));
         for (place, text) in cells.iter().enumerate().filter(|it| !it.1.is_empty()) {
-            let has_name = self.names.get(place).is_some_and(|it| !it.is_empty());
+            let has_name = !self.names[place].is_empty();
             ensure!(has_name, "{text:?} is in column {}, which has no name", place + 1);
         }
         for ((column, place), text) in COLUMNS.iter().zip(self.places).zip(picked).take(4) {
@@ -289,27 +213,6 @@ impl Header {
         }
         Ok(picked)
     }
-}
-
-/// As `Rent Jan 15` and `2027` are.
-fn is_date(text: &str, year: &str) -> bool {
-    let day = text.rsplit_once(' ').and_then(|it| it.1.parse::<u8>().ok());
-    matches!((day, year.parse()), (Some(1..=31), Ok(2001..=2099_u16)))
-}
-
-/// As `950`, `$950`, `USD 950` and `950.00 dollars` could, but not `rent 01.2027`.
-fn could_be_amount(cell: &str) -> bool {
-    let number = cell.trim_matches(|it: char| !it.is_ascii_digit());
-    let rest = cell.replace(number, "").replace(char::is_whitespace, "");
-    let is_code = rest.parse::<Currency>().is_ok() && !respelling::is_label(&rest);
-    let is_symbol = (rest.chars().count() <= 3 && !rest.is_ascii())
-        || (rest.chars().count() <= 5
-            && rest.contains(|it: char| it == '$' || !(it.is_ascii() || it.is_alphabetic())));
-    let prefix = cell.chars().take_while(|it| !it.is_ascii_digit());
-    let has_cents = number.rsplit_once(['.', ',']).is_some_and(|it| it.1.len() == 2)
-        && prefix.filter(|it| it.is_alphabetic()).count() <= 3;
-    (matches!(&*rest, "" | "+" | ".-") || has_cents || is_code || is_symbol)
-        && Mark::Point.read(number).or_else(|| Mark::Comma.read(number)).is_some()
 }
 
 /// The rows that are not empty, each with the number of its first line, and as it stands in the text.

@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use tidewater_sheet::{Layout, respelling};
+use tidewater_sheet::Layout;
 
 use super::orders::NETWORK;
 
@@ -26,11 +26,6 @@ pub fn run(input: &[u8]) -> bool {
 
     let references = HashSet::<_>::from_iter(rows.iter().map(|row| row.instruction.reference));
     assert_eq!(references.len(), rows.len(), "a reference comes twice");
-    let mut seen = respelling::References::default();
-    for row in &rows {
-        seen.insert(&row.reference);
-        assert!(seen.like(&row.reference).is_some(), "a reference is told apart from itself");
-    }
     if !input.iter().any(|byte| b";\t|\r".contains(byte)) {
         for (number, line) in (1..).zip(input.split(|&byte| byte == b'\n')) {
             let is_paid = rows.iter().any(|row| row.line == number);
