@@ -10,6 +10,7 @@ use tidewater_client::{Bookmark, Client, ReadError};
 use tidewater_protocol::{BlockDigest, Position, Timestamp};
 
 use crate::database::InTime;
+use crate::halts::Halt;
 use crate::movement::NUMBERS_PER_POSITION;
 use crate::watched::{go_back, take_numbers};
 use crate::{Store, Watchlist};
@@ -31,6 +32,9 @@ pub enum FeedError {
         after = .0.0.cast_signed() * NUMBERS_PER_POSITION
     )]
     Undone(Position),
+    /// Movements may be missing, and only the bank can tell.
+    #[error(transparent)]
+    Halted(#[from] Halt),
 }
 
 pub(crate) fn decode(position: i64, block: &[u8]) -> sqlx::Result<Bookmark> {
@@ -131,7 +135,8 @@ impl Store {
         );
         for statement in [
             renumber.bind(position).bind(last),
-            query("UPDATE feed SET rewound = $1, differs_at = NULL").bind(rewound),
+            query("UPDATE feed SET rewound = $1, differs_at = NULL, acknowledged_from = NULL")
+                .bind(rewound),
             query("DELETE FROM bookmarks WHERE position > $1").bind(position),
             query("DELETE FROM movements WHERE number > $1").bind(position * NUMBERS_PER_POSITION),
         ] {

@@ -44,7 +44,10 @@ impl Condition {
     pub fn note_failure(&self, error: &FeedError) {
         tracing::warn!(%error, "cannot file movements just now");
         let mut troubles = self.troubles();
-        troubles.feed.get_or_insert((Instant::now(), String::new())).1 = error.to_string();
+        // The database tells of a halt, so that all copies hear at once when it has ended.
+        if !matches!(error, FeedError::Halted(_)) {
+            troubles.feed.get_or_insert((Instant::now(), String::new())).1 = error.to_string();
+        }
         if matches!(error, FeedError::Undone(_) | FeedError::Log(ReadError::Forgery(_))) {
             troubles.undone = Some(error.to_string());
         }

@@ -15,6 +15,7 @@ use sqlx::{
 use tidewater_protocol::{Digest, NetworkId, Position};
 
 use crate::schema::ownership;
+use crate::stamps::Origin;
 use crate::{RETRY_DELAY, database_url, stamps};
 
 /// The rows of one statement. Both databases limit its parameters.
@@ -51,7 +52,7 @@ pub enum StoreError {
     #[error("the database holds the feed of another network, {0}; check the genesis file")]
     OtherNetwork(String),
     /// Its tables are not known here.
-    #[error("a newer release has written the database")]
+    #[error("a newer release has written the database, or a build that was no release")]
     Newer,
     /// Another program may keep its data in these.
     #[error(
@@ -71,6 +72,13 @@ pub enum StoreError {
         stop all that uses it, delete this file, and start again", .0.display()
     )]
     ForeignLog(PathBuf),
+    /// Nothing shows whether this write-ahead log belongs to the file.
+    #[error(
+        "an earlier release or another program has written {}, so it may be left from another state \
+        of the database. If you have restored that from a backup, delete this file. Otherwise keep \
+        it, and start once with --trust-wal", .0.display()
+    )]
+    UnstampedLog(PathBuf),
 }
 
 /// A connector's database. Clones share its connections.
@@ -94,7 +102,9 @@ impl Store {
         sqlx::any::install_default_drivers();
         let is_sqlite = url.starts_with("sqlite:");
         let (place, ref url) = if is_sqlite {
-            stamps::check(url)?;
+            if let Some((log, Origin::Foreign)) = stamps::log_of(url)? {
+                return Err(StoreError::ForeignLog(log));
+            }
             database_url::name_sqlite(url).map(|it| (it, url.into()))
         } else {
             database_url::check_postgres(url)
@@ -145,6 +155,15 @@ impl Store {
         }
     }
 
+    /// Fails if the URL names a SQLite file that may have been restored under its write-ahead log.
+    /// It must come before [`Self::open`], which would mix the two.
+    pub fn check_log(url: &str) -> Result<(), StoreError> {
+        match url.starts_with("sqlite:").then(|| stamps::log_of(url)).transpose()?.flatten() {
+            Some((log, Origin::Unknown)) => Err(StoreError::UnstampedLog(log)),
+            _ => Ok(()),
+        }
+    }
+
     /// A change that is on the disk when it has been committed.
     pub(crate) async fn begin(&self) -> sqlx::Result<Transaction<'static, Any>> {
         self.begin_with(if self.is_sqlite {
@@ -175,7 +194,7 @@ impl Store {
     async fn begin_with(&self, text: &'static str) -> sqlx::Result<Transaction<'static, Any>> {
         let mut change = self.writers.begin_with(text).in_time().await?;
         if self.is_sqlite {
-            stamps::stamp(&mut change).in_time().await?;
+            stamps::stamp(&mut change, None).in_time().await?;
         }
         Ok(change)
     }

@@ -8,6 +8,7 @@ use tidewater_protocol::{Outcome, Position};
 use tokio::sync::{Notify, mpsc};
 
 use crate::condition::Condition;
+use crate::halts::Halt;
 use crate::movement::Entry;
 use crate::{FeedError, Payer, RETRY_DELAY, Store, Watchlist};
 
@@ -50,12 +51,20 @@ impl Feed<'_> {
     async fn follow_from_the_cursor(&self) -> Result<Infallible, FeedError> {
         let mut end = self.watchlist.cursor().await?.0.next_position;
         self.compare_with_the_log().await?;
+        self.store.date_secret(&self.payer.client).await?;
         let mut pages = self.pages_from(end);
         loop {
             let mut ready = Vec::new();
             _ = tokio::time::timeout(QUIET, pages.recv_many(&mut ready, PAGES_AHEAD)).await;
             let ready: Vec<_> = ready.into_iter().collect::<Result<_, _>>()?;
             let mut records: Vec<_> = ready.into_iter().flatten().collect();
+            self.store.check_halt().await?;
+            if let Some((index, call)) = self.watchlist.lost_call(&records, self.payer).await? {
+                // The bank's `from` then lies behind the feed, and gets it no earlier movement.
+                self.file(&mut records[..index]).await?;
+                self.store.halt_for(call).await?;
+                return Err(Halt::LostCall(call.since).into());
+            }
             end = records.last().map_or(end, |it| it.position + 1);
             let is_heard = !records.is_empty() || self.compare_with_the_log().await?;
             let next = self.file(&mut records).await?;
@@ -157,14 +166,12 @@ impl Feed<'_> {
     fn pages_from(&self, start: Position) -> Pages {
         let (sender, pages) = mpsc::channel(PAGES_AHEAD);
         let mut follower = self.payer.client.follow(Position(start.0.saturating_sub(1)));
-        let outbox = self.payer.outbox.clone();
         tokio::spawn(async move {
             loop {
                 let page = tokio::select! {
                     page = follower.try_next() => page,
                     () = sender.closed() => return,
                 };
-                outbox.witness(page.as_deref().unwrap_or_default());
                 _ = sender.send(page).await;
             }
         });

@@ -1,29 +1,24 @@
 //! The service that a bank runs beside its own systems, so that those need no SDK.
 //!
-//! It pays each reference at most once. It follows the log, verifies every record, and files each
-//! movement of a watched wallet exactly once. Its state is in one database, so it may be killed
-//! at any moment, and several copies may share a PostgreSQL database.
+//! It pays each reference at most once, by the wallets' books and without SQL. It follows the log, verifies
+//! every record, and files each movement of a watched wallet exactly once in its database. So it may be
+//! killed at any moment, and several copies may share a PostgreSQL database.
 
-mod alone;
 mod api;
 mod bookmarks;
+mod calls;
+mod carry_over;
 mod condition;
 mod database;
 mod database_url;
-mod debits;
 mod deliveries;
 mod feed;
 mod first_bookmark;
 mod gaps;
 mod group;
-mod grouped;
-mod history;
+mod halts;
 mod keys;
-mod links;
-mod marker;
 mod movement;
-mod orders;
-mod outcomes;
 mod payee;
 mod payer;
 mod payment;
@@ -31,11 +26,8 @@ mod recheck;
 mod refiling;
 mod schema;
 mod sidecar;
-mod spellings;
 mod stamps;
 mod store;
-mod survey;
-mod vetoes;
 mod watched;
 mod watchlist;
 mod webhook;
@@ -50,11 +42,12 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 pub use bookmarks::FeedError;
+pub use carry_over::{CarryError, CarryOver};
 pub use database::{Store, StoreError};
-pub use history::Debit;
-pub use marker::Marker;
+pub use group::{Group, GroupError};
+pub use halts::Halt;
 pub use payee::Payee;
-pub use payer::{Instruction, Payer, PayerOptions};
+pub use payer::{Failure, Instruction, Payer, PayerOptions};
 pub use payment::{Payment, Status};
 pub use watchlist::Watchlist;
 pub use webhook::{Webhook, WebhookError};
@@ -93,6 +86,7 @@ impl Connector {
         let (store, filed) = (&self.store, &Notify::new());
         let condition = &Arc::new(condition::Condition::default());
         let state = api::FeedState {
+            payer: self.payer.clone(),
             store: store.clone(),
             watchlist: self.watchlist.clone(),
             condition: condition.clone(),

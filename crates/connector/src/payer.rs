@@ -1,52 +1,39 @@
-//! Pays many orders at once through one outbox. The API and `pay-file` both use it.
+//! Pays many orders at once through one outbox, which decides that a key is paid once. The API and
+//! `pay-file` both use it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, OnceLock, Weak};
-use std::time::Duration;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
-use tidewater_client::{
-    Client, Need, Outbox, OutboxError, SignError, Signer, SubmitError, hold_life,
-};
-use tidewater_protocol::{
-    Action, Order, Reference, Signatory, Timestamp, Transfer, TransferId, WalletId,
-};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use tidewater_client::{Client, Outbox, OutboxError, Scope, SignError, Signer, hold_life};
+use tidewater_protocol::{Action, Order, Reference, Signatory, Transfer, WalletId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
-use crate::alone::Alone;
-use crate::group::{Group, Inherited};
 use crate::keys::Keys;
-use crate::links::LinkReader;
-use crate::orders::{Applied, Orders};
-use crate::payment::Denial;
-use crate::survey::Surveyor;
-use crate::{Payment, Store};
+use crate::{Group, Payment, RETRY_DELAY, Store};
 
-/// The most orders under way. At 0.8 s for a receipt, that allows 40,000 a second.
-const MAX_OPEN: usize = 32_768;
-/// How often the debits that have been seen are stored. The rest are read again after a kill.
-const CATCH_UP_INTERVAL: Duration = Duration::from_secs(1);
-/// How long that may take at the end. What others have paid meanwhile can be long to read.
-const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
-
-const NO_GROUP_KEYS: &str = "to pay from several wallets, a connector needs protocol version 5; \
-    until the members have raised the network to that, run one connector for each wallet";
-const NO_COMMON_GROUP_KEY: &str = "these wallets have been in different connectors, or all their keys \
-    have changed; stop every copy for a minute, and start each with the same --group-key";
+/// The most orders under way. At 0.8 s for a receipt, that allows 80,000 a second.
+const MAX_OPEN: usize = 65_536;
+/// The most keys that are looked up at once. They share the reads of their records.
+pub(crate) const MAX_SOUGHT: usize = 8192;
+/// The pause before a signer that has failed is asked for a pass again. A wrong PIN must not lock it.
+const PASS_RETRY_DELAY: Duration = Duration::from_mins(10);
 
 /// What an operator may choose.
 #[derive(Default)]
 pub struct PayerOptions {
-    /// How far back the debits are read, if not to their beginning.
+    /// The folder for the copies of the books.
+    pub folder: PathBuf,
+    /// How far back an empty copy reads, if not to the book's beginning.
     pub horizon: Option<Duration>,
-    /// What the group key is made from, in place of the one that the wallets name.
+    /// Among which wallets a key is paid once.
+    pub group: Group,
+    /// A key of the group wallet, unless the others include one.
     pub group_key: Option<Signer>,
-    /// Whether the wallets that were linked under any other group key are left out.
-    pub is_apart: bool,
-    /// Another outbox [to heed](Outbox::heeding).
-    pub heeded: Option<Outbox>,
-    /// Whether copies with other wallets may get the same references. It then pays nothing without their group key.
-    pub has_copies: bool,
+    /// A database in which an earlier release may have kept answers.
+    pub earlier: Option<Store>,
 }
 
 /// What a wallet is to do, once.
@@ -56,109 +43,123 @@ pub struct Instruction {
     pub wallet: WalletId,
     /// The idempotency key.
     pub reference: Reference,
-    /// A payment, or a step of a hold.
+    /// The reference's text, if its bytes do not show that.
+    pub text: Vec<u8>,
+    /// A payment, a step of a hold, or a note.
     pub action: Action,
     /// Free text, which every member can read.
     pub memo: Vec<u8>,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Times {
-    /// The latest deadline that the order may have.
-    pub until: Timestamp,
-    /// A hold's life. It counts from when the order is dated, so no wait shortens it.
-    pub hold_life: Option<Duration>,
-}
-
-/// Whether a group key claims an order's reference (E32).
-#[derive(Clone)]
-pub(crate) enum Claim {
-    None,
-    Group(Signer),
-    /// None does, for as long as the wallet names none.
-    Alone,
-}
-
-/// An outbox in a database, with the keys of some wallets.
+/// An outbox, with the keys of some wallets.
 pub struct Payer {
     pub(crate) client: Client,
     pub(crate) outbox: Outbox,
-    pub(crate) orders: Arc<Orders>,
+    pub(crate) folder: PathBuf,
     pub(crate) wallets: BTreeMap<WalletId, Arc<Keys>>,
-    pub(crate) surveyor: Arc<Surveyor>,
-    /// If there are several wallets, its key too signs each order that debits one (E32).
-    group: Option<Group>,
-    alone: Alone,
-    has_copies: bool,
+    /// The keys of the group wallet, which may be one of the others.
+    pub(crate) group: Option<(WalletId, Arc<Keys>)>,
+    scope: Scope,
+    /// How the last attempt to carry over an earlier release's answers has ended.
+    carried: watch::Sender<Option<Result<(), String>>>,
     open: Arc<Semaphore>,
 }
 
 /// Why a call has no outcome. An earlier one may have paid, so none of these is a "no".
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum Failure {
+pub enum Failure {
+    /// The books are out of reach.
     #[error(transparent)]
     Outbox(#[from] OutboxError),
+    /// An outside signer has failed.
     #[error("{0}")]
     Signer(String),
-    #[error("{0}")]
-    Shared(String),
-    #[error("transfer {0} has paid this reference")]
-    Paid(TransferId),
-    #[error("it has not been sent yet")]
-    Late,
+    /// The books may lack an answer that an earlier release has given.
+    #[error("cannot carry over the answers of an earlier release: {0}")]
+    CarryOver(String),
 }
 
 impl Payer {
-    /// The most transfers that a review asks the validators for at once.
-    pub(crate) const MAX_LOOKUPS: usize = 512;
-
-    /// Every key that is given for a wallet signs each of its orders.
+    /// Every key that is given for a wallet signs each of its orders. It fails if a signer does that
+    /// every order needs.
     pub fn new(
         client: Client,
-        store: Store,
         keys: Vec<(WalletId, Signer)>,
-        options: PayerOptions,
+        PayerOptions { folder, horizon, group, group_key, earlier }: PayerOptions,
     ) -> Result<Arc<Self>, SignError> {
-        let mut grouped = BTreeMap::<_, BTreeMap<_, _>>::new();
+        let mut signers = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (wallet, signer) in keys {
-            client.read_with(wallet, &signer)?;
-            grouped.entry(wallet).or_default().insert(signer.id(), signer);
+            signers.entry(wallet).or_default().insert(signer.id(), signer);
         }
-        let all = Vec::from_iter(grouped.keys().copied());
-        let first = grouped.values().flat_map(BTreeMap::values).min_by_key(|it| it.is_outside());
-        let network = client.network().committee().network();
-        let group = match (&options.group_key, first.filter(|_| all.len() > 1)) {
-            (Some(key), _) => Some(Group::given(key, network)?),
-            (None, first) => first.map(|key| Group::proposed_by(key, network)).transpose()?,
+        let keys_of = |it: BTreeMap<_, _>| Keys::new(it.into_values().collect());
+        let wallets = BTreeMap::from_iter(signers.into_iter().map(|it| (it.0, keys_of(it.1))));
+        let group = match group {
+            Group::PerWallet => None,
+            Group::Under(it) => {
+                let keys = wallets.get(&it).cloned().or(group_key.map(|key| Keys::new(vec![key])));
+                Some((it, keys.expect("the group wallet has a key")))
+            }
         };
-        let wallets =
-            grouped.into_iter().map(|(wallet, it)| (wallet, Keys::new(it.into_values().collect())));
-        let orders = Arc::new(Orders::new(store, all.iter().copied().collect()));
-        let outbox = Outbox::with_storage(client.clone(), orders.clone());
-        let outbox = options.horizon.into_iter().fold(outbox, Outbox::with_horizon);
-        let outbox = options.heeded.into_iter().fold(outbox, Outbox::heeding);
-        let has_copies = options.has_copies || group.is_some();
-        let link_reader = (has_copies && !all.is_empty()).then(|| {
-            LinkReader::new(
-                client.clone(),
-                group.as_ref().and_then(Group::given_key).filter(|_| options.is_apart),
-            )
+        let (group_wallet, mut failed) = (group.as_ref().map(|it| it.0), Vec::new());
+        let others = wallets.iter().filter(|it| Some(*it.0) != group_wallet);
+        for (&wallet, keys) in group.iter().map(|it| (&it.0, &it.1)).chain(others) {
+            match client.read_with(wallet, keys.quickest()) {
+                Ok(()) => {}
+                Err(error) if Some(wallet) == group_wallet || wallets.len() == 1 => {
+                    return Err(error);
+                }
+                Err(error) => {
+                    tracing::warn!(%wallet, %error, "the other wallets go on without this signer");
+                    client.pay_as(wallet);
+                    failed.push(wallet);
+                }
+            }
+        }
+        let scope = group.as_ref().map_or_else(Scope::default, |&(wallet, ref keys)| Scope {
+            searched: wallets.keys().copied().collect(),
+            group: Some(Signatory { wallet, key: keys.quickest().id() }),
         });
-        let surveyor = Surveyor::new(outbox.clone(), orders.clone(), all, link_reader);
-        let (wallets, open) = (wallets.collect(), Semaphore::new(MAX_OPEN).into());
+        let outbox = Outbox::new(client.clone(), &folder);
         let payer = Arc::new(Self {
             client,
-            outbox,
-            orders,
+            outbox: horizon.into_iter().fold(outbox, Outbox::with_horizon),
+            folder,
             wallets,
             group,
-            alone: Alone::default(),
-            has_copies,
-            surveyor,
-            open,
+            scope,
+            carried: watch::Sender::new(earlier.is_none().then_some(Ok(()))),
+            open: Semaphore::new(MAX_OPEN).into(),
         });
-        tokio::spawn(keep_caught_up(Arc::downgrade(&payer)));
+        if let Some(store) = earlier {
+            tokio::spawn(payer.clone().carry_over_from(store));
+        }
+        failed.into_iter().for_each(|it| _ = tokio::spawn(payer.clone().ask_for_a_pass(it)));
         Ok(payer)
+    }
+
+    async fn carry_over_from(self: Arc<Self>, store: Store) {
+        while let Err(error) = self.carry_over(&store).await {
+            tracing::warn!(%error, "cannot carry over the answers of an earlier release just now");
+            self.carried.send_replace(Some(Err(error.to_string())));
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        self.carried.send_replace(Some(Ok(())));
+    }
+
+    async fn await_carry_over(&self) -> Result<(), Failure> {
+        let mut state = self.carried.subscribe();
+        let ending = state.wait_for(Option::is_some).await.expect("the sender is here").clone();
+        ending.expect("it was awaited").map_err(Failure::CarryOver)
+    }
+
+    async fn ask_for_a_pass(self: Arc<Self>, wallet: WalletId) {
+        loop {
+            tokio::time::sleep(PASS_RETRY_DELAY).await;
+            let (client, keys) = (self.client.clone(), self.wallets[&wallet].clone());
+            if keys.with(move |it| client.read_with(wallet, it.quickest())).await.is_ok() {
+                return;
+            }
+        }
     }
 
     /// The wallet that a caller has named, or the only one.
@@ -172,252 +173,170 @@ impl Payer {
         }
     }
 
+    /// The wallet in whose name a key is looked up or cancelled. In a group, that makes no difference.
+    pub(crate) fn keeper(&self, named: Option<WalletId>) -> Result<WalletId, String> {
+        match (&self.group, named) {
+            (Some((wallet, _)), None) => Ok(*wallet),
+            _ => self.wallet(named),
+        }
+    }
+
+    fn keys(&self, wallet: WalletId) -> Option<&Arc<Keys>> {
+        self.wallets.get(&wallet).or(self.group.as_ref().filter(|it| it.0 == wallet).map(|it| &it.1))
+    }
+
+    pub(crate) fn signs_for(&self, wallet: WalletId) -> bool {
+        self.keys(wallet).is_some()
+    }
+
+    /// The group wallet, or else all. Only their books must hold every key.
+    pub(crate) fn keepers(&self) -> Vec<WalletId> {
+        match &self.group {
+            Some((wallet, _)) => vec![*wallet],
+            None => self.wallets.keys().copied().collect(),
+        }
+    }
+
+    /// The books in which a key of this wallet may be.
+    pub(crate) fn books(&self, wallet: WalletId) -> Vec<WalletId> {
+        let others = self.scope.searched.iter().copied().chain(self.scope.group.map(|it| it.wallet));
+        let mut all = Vec::from_iter(others.chain([wallet]));
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+
     /// Waits for room, and starts the order. That goes on whether or not its outcome is awaited.
     /// The wallet must be one of those that [`Self::new`] was given.
     pub async fn start(
         self: &Arc<Self>,
         instruction: Instruction,
     ) -> impl Future<Output = Payment> + use<> {
-        self.start_until(instruction, Timestamp::NEVER).await
+        self.start_with(instruction, None).await
     }
 
-    /// The same, but it stays pending if its deadline would be later than `until`.
-    pub async fn start_until(
-        self: &Arc<Self>,
-        instruction: Instruction,
-        until: Timestamp,
-    ) -> impl Future<Output = Payment> + use<> {
-        self.start_with(instruction, Times { until, hold_life: None }).await
-    }
-
+    /// A hold's life counts from when its order is dated, so no wait shortens it.
     pub(crate) async fn start_with(
         self: &Arc<Self>,
         instruction: Instruction,
-        times: Times,
+        hold_life: Option<Duration>,
     ) -> impl Future<Output = Payment> + use<> {
-        let unsigned =
-            self.wallets[&instruction.wallet].unsigned.clone().acquire_owned().await.ok();
+        let mut unsigned = Vec::new();
+        for keys in self.signing(instruction.wallet) {
+            unsigned.extend(keys.unsigned.clone().acquire_owned().await);
+        }
         let (payer, open) = (self.clone(), self.open.clone().acquire_owned().await);
         self.client.await_room().await;
         let task = tokio::spawn(async move {
             let _open = open;
-            payer.carry_out(instruction, times, unsigned).await.unwrap_or_else(Payment::from)
+            payer.carry_out(instruction, hold_life, unsigned).await.unwrap_or_else(Payment::from)
         });
         async { task.await.expect("it is never cancelled") }
     }
 
+    /// The keys that sign this wallet's orders: its own, and then the group wallet's.
+    fn signing(&self, wallet: WalletId) -> Vec<Arc<Keys>> {
+        let group = self.group.iter().filter(|it| it.0 != wallet).map(|it| &it.1);
+        self.keys(wallet).into_iter().chain(group).cloned().collect()
+    }
+
     async fn carry_out(
-        self: &Arc<Self>,
+        &self,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
-        Times { until, hold_life }: Times,
-        unsigned: Option<OwnedSemaphorePermit>,
+        life: Option<Duration>,
+        unsigned: Vec<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
-        if hold_life.is_some() {
+        self.await_carry_over().await?;
+        if life.is_some() {
+            Box::pin(self.outbox.ready(&self.books(wallet))).await?;
             self.client.confirmed_now().await.map_err(OutboxError::from)?;
         }
-        let dated = || self.order_with(&instruction, hold_life);
-        let (paid, order) = (self.recall(reference).await?, dated().await);
-        if let Some(paid) = paid {
-            return Ok(paid.answer(&order));
+        let mut order = self.order(instruction).await;
+        if let (Action::Hold { terms }, Some(life)) = (&mut order.action, life) {
+            terms.expiry = hold_life::expiry(self.client.now().await, life);
         }
-        if order.deadline > until {
-            return Err(Failure::Late);
-        }
-        // An order that is stored holds its reference until it has expired, even an invalid one.
         if self.fault(&order).is_some() {
             Box::pin(self.client.confirm_present()).await.map_err(OutboxError::from)?;
             if let Some(why) = self.fault(&order) {
-                return self.deny(&order, Denial::Refused(None, why)).await;
+                // The key may have been paid while such an order was valid.
+                let used = Box::pin(self.outbox.find(&self.books(wallet), reference)).await?;
+                return Ok(used.map_or(Payment::refused(why), |it| Payment::told(&it, &order)));
             }
         }
-        let Some(claim) = self.claim(wallet, &order).boxed().await? else {
-            return self.deny(&order, Denial::Refused(None, NO_COMMON_GROUP_KEY.into())).await;
-        };
-        if self.has_copies {
-            // A survey must not use up the order's time.
-            self.surveyor.prepare(dated().await.deadline).await?;
-        }
-        let mut order = dated().await;
-        if let Claim::Group(key) = &claim {
-            order.signers.push(Signatory::first_key_of(key.id()));
-        }
-        self.submit(wallet, &order, claim, until, unsigned).await
-    }
-
-    /// It is `None` if the order needs a group key that this copy lacks.
-    async fn claim(
-        self: &Arc<Self>,
-        wallet: WalletId,
-        order: &Order,
-    ) -> Result<Option<Claim>, Failure> {
-        let is_claimed = self.client.network().committee().configuration().rules().group_keys
-            && order.action.legs().iter().any(|leg| self.wallets.contains_key(&leg.from));
-        Ok(match &self.group {
-            _ if !is_claimed => Some(Claim::None),
-            Some(group) => {
-                let surveyed = self.surveyor.prepare(order.deadline).await?;
-                group.key(self, wallet, surveyed).await?.map(Claim::Group)
-            }
-            None => match self.alone.key(self, wallet, order.deadline).await? {
-                Inherited::Nothing => Some(Claim::Alone),
-                Inherited::Key(key) => Some(Claim::Group(key)),
-                Inherited::Locked => (!self.has_copies).then_some(Claim::None),
-            },
-        })
-    }
-
-    /// The last look before a transfer is signed. Gives the group key that is to sign it too.
-    async fn confirm(
-        &self,
-        claim: Claim,
-        wallet: WalletId,
-        transfer: &Transfer,
-    ) -> Result<Option<Signer>, Failure> {
-        let deadline = transfer.deadline();
-        if self.has_copies
-            && let Some(id) =
-                self.surveyor.paid(transfer.reference(), Need::Until(deadline)).await?
-        {
-            return Err(Failure::Paid(id));
-        }
-        match claim {
-            Claim::Group(key) => Ok(Some(key)),
-            Claim::Alone if !self.alone.key(self, wallet, deadline).await?.is_nothing() => {
-                Err(Failure::Late)
-            }
-            Claim::Alone | Claim::None => Ok(None),
-        }
+        self.pay(wallet, &order, &self.scope, unsigned).await
     }
 
     /// Why the newest known epoch cannot take the order.
     fn fault(&self, order: &Order) -> Option<String> {
         let committee = self.client.network().committee();
-        if self.group.is_some() && pays(order) && !committee.configuration().rules().group_keys {
-            return Some(NO_GROUP_KEYS.into());
-        }
-        let validity = order.action.check(&order.signers, order.deadline.claiming(1), &committee);
-        validity.and_then(|()| order.unsigned()).err().map(|it| it.to_string())
+        let order = (order.action != Action::Note).then(|| tidewater_client::unsigned(order))?;
+        order.and_then(|it| it.check_fields(&committee)).err().map(|it| it.to_string())
     }
 
-    pub(crate) async fn submit(
-        self: &Arc<Self>,
+    async fn pay(
+        &self,
         wallet: WalletId,
         order: &Order,
-        claim: Claim,
-        until: Timestamp,
-        unsigned: Option<OwnedSemaphorePermit>,
+        scope: &Scope,
+        unsigned: Vec<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
-        let (keys, unsigned) = (self.wallets[&wallet].clone(), Mutex::new(unsigned));
-        let payer = self.clone();
-        let signed = Arc::new(OnceLock::new());
-        let (signing, wanted) = (signed.clone(), order.clone());
+        let (signing, unsigned) = (self.signing(wallet), Mutex::new(unsigned));
         let sign = move |transfer: &Transfer| {
-            signing.get_or_init(|| transfer.id());
-            let place = unsigned.lock().expect("nothing panics with it").take();
-            let is_wanted = hold_life::is_repeat(&wanted, transfer);
-            let (keys, transfer) = (keys.clone(), transfer.clone());
-            let (payer, claim) = (payer.clone(), claim.clone());
-            let signing = async move {
-                if !is_wanted {
-                    return Err(OutboxError::Contested(transfer.id()).into());
+            let places = std::mem::take(&mut *unsigned.lock().expect("nothing panics with it"));
+            let (signing, mut transfer) = (signing.clone(), transfer.clone());
+            let signed = async move {
+                for keys in signing {
+                    transfer = keys.cosign(transfer).await?;
                 }
-                if transfer.deadline() > until {
-                    return Err(Failure::Late);
-                }
-                let group_key = payer.confirm(claim, wallet, &transfer).await?;
-                let signing = keys.with(move |signers| {
-                    signers
-                        .iter()
-                        .chain(&group_key)
-                        .try_fold(transfer, |it, signer| signer.cosign(&it))
-                });
-                signing.await.inspect(|_| drop(place))
+                drop(places);
+                Ok::<_, Failure>(transfer)
             };
-            signing.boxed()
+            signed.boxed()
         };
-        let denial = match self.outbox.submit(order, sign).await {
-            Ok((transfer, Ok(receipt))) => {
-                let is_signed = signed.get() == Some(&transfer.id());
-                // The ledger has then found the keys right, and the group's claim free.
-                let is_proof =
-                    is_signed && pays(order) && self.client.uses_up_reference(&transfer, &receipt);
-                let settled = Applied::new(transfer, &receipt);
-                let Some(denial) = Denial::of(&settled, true).filter(|_| !is_proof) else {
-                    self.orders.note(settled.clone(), is_signed).await;
-                    return Ok(settled.answer(order));
-                };
-                denial
-            }
-            Ok((sent, Err(SubmitError::Unknown(_)))) => {
-                return Ok(Payment::pending(Some(sent.id()), "there is no answer yet"));
-            }
-            Ok((sent, Err(SubmitError::Expired(_)))) => Denial::Expired(sent.id()),
-            Ok((sent, Err(SubmitError::Refused(why)))) => {
-                Denial::Refused(Some(sent.id()), why.to_string())
-            }
-            Err(Failure::Outbox(OutboxError::Unpaid(it))) => {
-                Denial::Refused(Some(it.0.id()), it.1.entry().outcome.to_string())
-            }
-            Err(Failure::Outbox(OutboxError::ReferenceInUse(id))) => Denial::InUse(id),
-            Err(Failure::Outbox(OutboxError::Undone(id))) => Denial::Undone(id),
-            Err(Failure::Paid(id)) => {
-                return Ok(self.tell(self.fetch(id).await?).await?.answer(order));
-            }
-            // The order that is in the way may never have been signed, since the key was paid.
-            Err(contest @ Failure::Outbox(OutboxError::Contested(_))) => {
-                let user = Box::pin(self.user_of(order.reference, Some(&order.action))).await?;
-                return user.map(|it| it.answer(order)).or(Err(contest));
-            }
-            Err(failure) => return Err(failure),
-        };
-        self.deny(order, denial).await
+        Ok(Payment::of(self.outbox.pay(order, scope, sign).await?, order))
     }
 
-    /// A denial is about one order. Another copy may have paid the key, from any of the wallets.
-    async fn deny(&self, order: &Order, denial: Denial) -> Result<Payment, Failure> {
-        Ok(match Box::pin(self.user_of(order.reference, Some(&order.action))).await? {
-            Ok(user) => user.answer(order),
-            Err(unused) => Payment::denied(denial, unused),
-        })
-    }
-
-    pub(crate) async fn order(
+    async fn order(
         &self,
-        Instruction { wallet, reference, action, memo }: &Instruction,
+        Instruction { wallet, reference, text, action, memo }: Instruction,
     ) -> Order {
-        let signers = self.wallets[wallet]
-            .signers
-            .iter()
-            .map(|it| Signatory { wallet: *wallet, key: it.id() });
-        let order = self.client.order_for(signers.collect(), action.clone()).await;
-        Order { reference: *reference, memo: memo.clone(), ..order }
+        let keys = self.keys(wallet).expect("the wallet was checked");
+        let signers = keys.signers.iter().map(|it| Signatory { wallet, key: it.id() });
+        Order { reference, text, memo, ..self.client.order_for(signers.collect(), action).await }
     }
 
-    async fn order_with(&self, instruction: &Instruction, life: Option<Duration>) -> Order {
-        let mut order = self.order(instruction).await;
-        if let (Action::Hold { terms }, Some(life)) = (&mut order.action, life) {
-            terms.expiry = hold_life::expiry(self.client.now().await, life);
-        }
-        order
+    /// Uses up a key in this wallet's book alone. It is `applied` if the key's note has this memo.
+    pub(crate) async fn note(&self, wallet: WalletId, reference: Reference, memo: String) -> Payment {
+        let (text, action, memo) = (Vec::new(), Action::Note, memo.into());
+        let order = self.order(Instruction { wallet, reference, text, action, memo }).await;
+        self.pay(wallet, &order, &Scope::default(), Vec::new()).await.unwrap_or_else(Payment::from)
     }
 
-    /// Stores what spares the next run from asking the validators.
-    pub async fn finish(&self) {
-        _ = self.orders.flush().await;
-        _ = tokio::time::timeout(FINISH_TIMEOUT, self.outbox.catch_up()).await;
+    /// What has used up the key, whichever outbox has done that. It sends nothing.
+    pub(crate) async fn find(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+    ) -> Result<Option<Payment>, Failure> {
+        self.await_carry_over().await?;
+        let used = self.outbox.find(&self.books(wallet), reference).await?;
+        Ok(used.as_ref().map(Payment::found))
     }
-}
 
-fn pays(order: &Order) -> bool {
-    matches!(order.action, Action::Pay { .. } | Action::Hold { .. })
-}
-
-async fn keep_caught_up(payer: Weak<Payer>) {
-    while let Some(outbox) = payer.upgrade().map(|it| it.outbox.clone()) {
-        if let Err(error) = outbox.catch_up().await {
-            tracing::debug!(%error, "cannot store the debits just now");
-        }
-        tokio::time::sleep(CATCH_UP_INTERVAL).await;
+    /// What has become of each instruction. It is `pending` if it has yet to be paid. It sends nothing.
+    pub async fn review(
+        &self,
+        all: impl Iterator<Item = &Instruction>,
+    ) -> Result<Vec<Payment>, Failure> {
+        self.await_carry_over().await?;
+        let now = Instant::now();
+        let outcome = async |it: &Instruction| {
+            Ok(match self.outbox.find_since(&self.books(it.wallet), it.reference, now).await? {
+                Some(used) => Payment::told(&used, &self.order(it.clone()).await),
+                None => Payment::unsent(),
+            })
+        };
+        stream::iter(all).map(&outcome).buffered(MAX_SOUGHT).try_collect().await
     }
 }
 

@@ -3,19 +3,17 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tidewater_client::OutboxError;
-use tidewater_protocol::{Outcome, Rejection, Timestamp, Transfer, TransferId};
+use tidewater_client::{OutboxAnswer, OutboxError, Refusal, SubmitError, Used};
+use tidewater_protocol::{Order, Outcome, Receipt, Rejection, Timestamp, Transfer, TransferId};
 use utoipa::ToSchema;
 
-use crate::orders::Applied;
-use crate::outcomes::Unused;
-
-const DUPLICATE: &str = "a connector that has a wallet in common with this one has used this key";
+/// That of a note which cancels a key.
+pub(crate) const CANCELLED: &[u8] = b"cancelled";
 
 /// Only `applied` has moved money. After `rejected`, correct the cause and use a new reference.
 /// After `expired` or `pending`, repeat the call. After `refused`, correct it and keep the reference.
-/// `conflict` means that the reference belongs to an order with other contents, or to a rejected one
-/// whose receipt an accepted loss has undone.
+/// `conflict` means that the reference belongs to an order with other contents, to a note, or to a rejected
+/// order whose receipt an accepted loss has undone. Only a look-up or a cancellation says `cancelled`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "they are explained together")]
@@ -26,6 +24,7 @@ pub enum Status {
     Refused,
     Conflict,
     Pending,
+    Cancelled,
 }
 
 impl Status {
@@ -61,27 +60,7 @@ pub struct Payment {
     pub has_paid: bool,
 }
 
-/// Why one order has not paid. By itself that says nothing of its reference.
-pub(crate) enum Denial {
-    Rejected(Applied),
-    Expired(TransferId),
-    Refused(Option<TransferId>, String),
-    InUse(TransferId),
-    Undone(TransferId),
-}
-
-impl Denial {
-    /// `None` if it was applied. A rejection that is not final leaves the reference free.
-    pub fn of(it: &Applied, is_final: bool) -> Option<Self> {
-        let Outcome::Rejected { reason, .. } = it.outcome else { return None };
-        Some(match is_final || reason == Rejection::DuplicateReference {
-            true => Self::Rejected(it.clone()),
-            false => Self::Refused(Some(it.transfer.id()), it.outcome.to_string()),
-        })
-    }
-}
-
-/// Each answer but `pending` is made from an entry of the log, or from the proof that there is none.
+/// Only what has used up a key is final.
 impl Payment {
     fn without_receipt(status: Status, id: Option<TransferId>, reason: impl ToString) -> Self {
         Self {
@@ -102,62 +81,100 @@ impl Payment {
         Self::pending(None, "it has not been sent yet")
     }
 
-    pub(crate) fn conflict(with: &Applied, reason: impl ToString) -> Self {
-        let conflict = Self::without_receipt(Status::Conflict, Some(with.transfer.id()), reason);
-        Self { has_paid: with.outcome == Outcome::Applied, ..conflict }
+    pub(crate) fn refused(reason: impl ToString) -> Self {
+        Self::without_receipt(Status::Refused, None, reason)
     }
 
-    pub(crate) fn denied(denial: Denial, _: Unused) -> Self {
-        match denial {
-            Denial::Rejected(it) => Self::settled(&it),
-            Denial::Expired(id) => {
-                Self::without_receipt(Status::Expired, Some(id), "it never took effect")
-            }
-            Denial::Refused(id, why) => Self::without_receipt(Status::Refused, id, why),
-            Denial::InUse(id) => {
-                Self::without_receipt(Status::Conflict, Some(id), OutboxError::ReferenceInUse(id))
-            }
-            Denial::Undone(id) => {
-                Self::without_receipt(Status::Conflict, Some(id), OutboxError::Undone(id))
-            }
-        }
+    /// How one call to pay this order has ended.
+    pub(crate) fn of(answer: OutboxAnswer, order: &Order) -> Self {
+        let (sent, result) = match answer {
+            OutboxAnswer::Used(used) => return Self::told(&used, order),
+            OutboxAnswer::Open(sent, result) => (sent, result),
+        };
+        let (status, reason) = match result {
+            Ok(receipt) => match receipt.entry().outcome {
+                Outcome::Applied
+                | Outcome::Rejected { reason: Rejection::NoHold | Rejection::HoldExpired, .. } => {
+                    return Self::settled(&receipt);
+                }
+                it @ Outcome::Rejected {
+                    reason: Rejection::StaleBook | Rejection::DuplicateReference,
+                    ..
+                } => (Status::Pending, it.to_string()),
+                it => (Status::Refused, with_claimants(it, &sent)),
+            },
+            Err(SubmitError::Unknown(_)) => (Status::Pending, "there is no answer yet".into()),
+            Err(SubmitError::Expired(_)) => (Status::Expired, "it never took effect".into()),
+            Err(SubmitError::Refused(why)) if is_busy(&why) => (Status::Pending, why.to_string()),
+            Err(SubmitError::Refused(why)) => (Status::Refused, with_claimants(why, &sent)),
+        };
+        Self::without_receipt(status, Some(sent.id()), reason)
     }
 
-    pub(crate) fn settled(it: &Applied) -> Self {
-        let (status, reason) = match it.outcome {
+    /// What an order is told whose key is used up.
+    pub(crate) fn told(used: &Used, order: &Order) -> Self {
+        let (id, has_paid) = (used.id(), used.is_paid());
+        let reason = match used {
+            Used::Settled(_, receipt) if used.is_repeat(order) => return Self::settled(receipt),
+            Used::Settled(..) if used.is_note() => OutboxError::Cancelled(id),
+            Used::Settled(..) => OutboxError::ReferenceInUse(id),
+            Used::Undone(_) => OutboxError::Undone(id),
+        };
+        Self { has_paid, ..Self::without_receipt(Status::Conflict, Some(id), reason) }
+    }
+
+    /// What a look-up of the key is told.
+    pub(crate) fn found(used: &Used) -> Self {
+        let Used::Settled(transfer, receipt) = used else {
+            let reason = OutboxError::Undone(used.id());
+            return Self::without_receipt(Status::Conflict, Some(used.id()), reason);
+        };
+        let (status, reason) = match gateway_code(transfer) {
+            Some(code) => (Status::Rejected, Some(code.into())),
+            None if used.is_note() => (Status::Cancelled, None),
+            None => return Self::settled(receipt),
+        };
+        Self { status, reason, has_paid: false, ..Self::settled(receipt) }
+    }
+
+    fn settled(receipt: &Receipt) -> Self {
+        let entry = receipt.entry();
+        let (status, reason) = match entry.outcome {
             Outcome::Applied => (Status::Applied, None),
-            // After "rejected" the caller would pay anew.
-            Outcome::Rejected { reason: Rejection::DuplicateReference, .. } => {
-                return Self::conflict(it, DUPLICATE);
-            }
             Outcome::Rejected { reason, .. } => {
                 (Status::Rejected, serde_json::json!(reason).as_str().map(Into::into))
             }
         };
-        let (position, time) = (Some(it.position.0), Some(rfc_3339(it.date)));
         Self {
             status,
             reason,
-            id: Some(it.transfer.id()),
-            position,
-            time,
+            id: Some(entry.id),
+            position: Some(entry.position.0),
+            time: Some(rfc_3339(receipt.results.statement.date())),
             has_paid: status == Status::Applied,
         }
     }
+}
 
-    pub(crate) fn vetoed(it: &Applied) -> Option<Self> {
-        gateway_code(&it.transfer).map(|code| Self {
-            status: Status::Rejected,
-            reason: Some(code.into()),
-            ..Self::settled(it)
-        })
+fn is_busy(refusal: &Refusal) -> bool {
+    todo!()
+}
+
+/// The ledger does not say which of them it means.
+fn with_claimants(reason: impl ToString, sent: &Transfer) -> String {
+    match sent.claims().nth(1) {
+        Some((group, _)) => format!(
+            "{}; the group wallet {group} needs an account and a valid key too",
+            reason.to_string()
+        ),
+        None => reason.to_string(),
     }
 }
 
-/// The ISO 20022 gateway uses up a rejected UETR by a payment to oneself, with the reason in its memo.
-pub(crate) fn gateway_code(transfer: &Transfer) -> Option<&str> {
+/// The ISO 20022 gateway uses up a rejected UETR by a note, or by a payment to oneself, with the reason in its memo.
+fn gateway_code(transfer: &Transfer) -> Option<&str> {
     let code = str::from_utf8(transfer.memo().strip_prefix(b"RJCT ")?).ok()?.split(' ').next();
-    code.filter(|_| transfer.legs().next().is_some_and(|leg| leg.from == leg.to))
+    code.filter(|_| !transfer.resolves() && transfer.legs().all(|leg| leg.from == leg.to))
 }
 
 pub(crate) fn rfc_3339(date: Timestamp) -> String {

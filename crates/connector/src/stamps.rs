@@ -13,8 +13,6 @@ use std::path::{Path, PathBuf};
 use sqlx::sqlite::SqliteConnectOptions;
 use sqlx::{AnyConnection, AssertSqlSafe, Row, raw_sql};
 
-use crate::StoreError;
-
 /// In these bits a stamp repeats the schema's version. Another program's restore or `VACUUM` raises only that.
 const SCHEMA_BITS: u32 = 0x3f;
 const LOG_HEADER_BYTES: u64 = 32;
@@ -44,62 +42,84 @@ impl Header {
     }
 }
 
-/// The change must hold the lock for writing.
-pub(crate) async fn stamp(change: &mut AnyConnection) -> sqlx::Result<()> {
-    let rows =
-        raw_sql("PRAGMA schema_version; PRAGMA user_version").fetch_all(&mut *change).await?;
+/// Whose log it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Own,
+    Foreign,
+    /// An earlier release or another program has begun it, so it does not name its file.
+    Unknown,
+}
+
+async fn header(change: &mut AnyConnection) -> sqlx::Result<Header> {
+    let rows = raw_sql("PRAGMA schema_version; PRAGMA user_version").fetch_all(change).await?;
     let number = |row: usize| rows[row].try_get::<i64, _>(0).map(|it| it as u32);
-    let last = Header { schema_version: number(0)?, stamp: number(1)?, parent: 0 };
+    Ok(Header { schema_version: number(0)?, stamp: number(1)?, parent: 0 })
+}
+
+/// That of the present header.
+pub(crate) async fn name(change: &mut AnyConnection) -> sqlx::Result<u32> {
+    header(change).await.map(|it| it.name())
+}
+
+/// The change must hold the lock for writing. One that has altered the schema gives the name before that.
+pub(crate) async fn stamp(change: &mut AnyConnection, parent: Option<u32>) -> sqlx::Result<()> {
+    let last = header(change).await?;
     let stamp = (rand::random::<u32>() & !SCHEMA_BITS) | (last.schema_version & SCHEMA_BITS);
-    let [stamp, parent] = [stamp, last.name()].map(u32::cast_signed);
+    let [stamp, parent] = [stamp, parent.unwrap_or(last.name())].map(u32::cast_signed);
     // A pragma takes no parameters.
     let text = format!("PRAGMA user_version = {stamp}; PRAGMA application_id = {parent}");
     raw_sql(AssertSqlSafe(text)).execute(change).await.map(drop)
 }
 
 /// Comes before SQLite opens the database, which would copy the log into it.
-pub(crate) fn check(url: &str) -> Result<(), StoreError> {
+pub(crate) fn log_of(url: &str) -> sqlx::Result<Option<(PathBuf, Origin)>> {
     let Ok(path) = url.parse::<SqliteConnectOptions>()?.get_filename().canonicalize() else {
-        return Ok(());
+        return Ok(None);
     };
     let mut log = path.clone().into_os_string();
     log.push("-wal");
     let log = PathBuf::from(log);
-    match is_foreign(&log, &path) {
-        Ok(true) => Err(StoreError::ForeignLog(log)),
-        Ok(false) => Ok(()),
+    match origin(&log, &path) {
+        Ok(origin) => Ok(Some((log, origin))),
         // SQLite itself drops the log of an empty file.
         Err(it) if matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
-            Ok(())
+            Ok(None)
         }
-        Err(error) => Err(sqlx::Error::Io(error).into()),
+        Err(error) => Err(error.into()),
     }
 }
 
-fn is_foreign(log: &Path, database: &Path) -> io::Result<bool> {
+fn origin(log: &Path, database: &Path) -> io::Result<Origin> {
     let log = File::open(log)?;
     let began @ [_, _, page_bytes, _, salt @ ..] = words::<6>(&log, 0)?;
     // To close it would release every lock that this process has on that file.
     let database = ManuallyDrop::new(File::open(database)?);
-    let (name, mut is_stamped) = (Header::read(&database, 0)?.name(), false);
-    let frame_bytes = FRAME_HEADER_BYTES + u64::from(page_bytes);
+    let (name, frame_bytes) =
+        (Header::read(&database, 0)?.name(), FRAME_HEADER_BYTES + u64::from(page_bytes));
+    let (mut is_stamped, mut begins_stamped, mut has_commit) = (false, None, false);
     for frame in 0..log.metadata()?.len().saturating_sub(LOG_HEADER_BYTES) / frame_bytes {
         let offset = LOG_HEADER_BYTES + frame * frame_bytes;
-        let [page, _, frame_salt @ ..] = words::<4>(&log, offset)?;
+        let [page, pages_after_commit, frame_salt @ ..] = words::<4>(&log, offset)?;
         if frame_salt != salt {
             break;
         }
+        has_commit |= pages_after_commit > 0;
         if page == 1 {
             let header = Header::read(&log, offset + FRAME_HEADER_BYTES)?;
             is_stamped |= header.is_stamped();
-            // A log that another program has begun does not name its file.
-            if !is_stamped || [header.parent, header.name()].contains(&name) {
-                return Ok(false);
+            begins_stamped.get_or_insert(is_stamped);
+            if is_stamped && [header.parent, header.name()].contains(&name) {
+                return Ok(Origin::Own);
             }
         }
     }
-    // A running copy may have begun the log anew meanwhile.
-    Ok(is_stamped && words(&log, 0)? == began)
+    // SQLite ignores a log without a commit. A running copy may have begun the log anew meanwhile.
+    Ok(match begins_stamped {
+        _ if !has_commit || words(&log, 0)? != began => Origin::Own,
+        Some(true) => Origin::Foreign,
+        _ => Origin::Unknown,
+    })
 }
 
 fn words<const COUNT: usize>(file: &File, offset: u64) -> io::Result<[u32; COUNT]> {
@@ -115,7 +135,7 @@ mod tests {
     use tidewater_protocol::{NetworkId, Position};
 
     use super::*;
-    use crate::Store;
+    use crate::{Store, StoreError};
 
     async fn open(path: PathBuf) -> Result<Store, StoreError> {
         let url = format!("sqlite:{}?mode=rwc", path.display());

@@ -1,7 +1,7 @@
 //! Which wallets are watched. A database that was restored cannot know what it has lost, so each copy
 //! also keeps them in its sidecar, and puts back those that are missing before it files anything.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -35,11 +35,17 @@ pub(crate) struct Known {
     last_watched: i64,
     /// The row with the greatest number. A database that has lost it may have been restored.
     newest: Option<Watch>,
+    /// Those that are to be watched without a call, until that has been seen to.
+    standing: Vec<WalletId>,
     /// The beginning that was last saved.
     beginning: Option<Position>,
 }
 
 impl Known {
+    pub fn has(&self, wallet: &WalletId) -> bool {
+        self.wanted.contains_key(wallet)
+    }
+
     pub fn includes(&self, wallet: &WalletId, position: Position) -> bool {
         self.wanted.get(wallet).is_some_and(|&since| since <= position)
     }
@@ -60,6 +66,13 @@ impl Watchlist {
         Ok(Arc::new(list))
     }
 
+    /// Watches those of them that are not watched yet, before the feed goes any further.
+    pub async fn always_watch(&self, wallets: impl IntoIterator<Item = WalletId>) {
+        self.known.lock().await.standing.extend(wallets);
+        // Another copy's feed may be running. If the database fails, this copy's feed tries again.
+        _ = self.cursor().await;
+    }
+
     /// Gives the position from which every movement of these wallets is filed.
     pub(crate) async fn watch(
         &self,
@@ -73,6 +86,7 @@ impl Watchlist {
         let since = earlier(reached);
         if from.is_some() {
             self.store.note_rereading(since).await?;
+            self.store.note_proven(&wallets).await?;
         }
         let watches = wallets.into_iter().map(|it| (it, since));
         let mut known = self.known.lock().await;
@@ -90,7 +104,14 @@ impl Watchlist {
                 self.read_up_to(&mut known, cursor).await?;
             }
             if known.unseen.is_empty() {
-                return Ok((cursor, known));
+                let new = known.standing.iter().filter(|it| !known.has(it));
+                let new = HashSet::from_iter(new.copied());
+                if new.is_empty() {
+                    known.standing = Vec::new();
+                    return Ok((cursor, known));
+                }
+                self.store.watch(&new, false, |_, reached| reached).await?;
+                continue;
             }
             let wallets = known.unseen.keys().copied().collect();
             let is_late = self.sidecar.knew_before(&wallets, cursor.furthest()).await?;

@@ -161,11 +161,13 @@ impl Layout {
             deadline: Timestamp(0),
             signers,
             action,
+            claims: Vec::new(),
+            text: Vec::new(),
             memo: memo.into(),
         };
         tidewater_client::unsigned(&order)?.check_fields(committee)?;
-        let instruction =
-            Instruction { wallet: from, reference, action: order.action, memo: order.memo };
+        let (text, Order { action, memo, .. }) = (Reference::text_to_carry(name).into(), order);
+        let instruction = Instruction { wallet: from, reference, text, action, memo };
         Ok(Row { line, to: to.into(), reference: name.into(), leg, instruction })
     }
 }

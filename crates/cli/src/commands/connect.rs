@@ -1,21 +1,22 @@
 //! `tidewater connect`.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_connector::{Connector, Payer, PayerOptions, Store, StoreError, Watchlist, Webhook};
-use tidewater_protocol::Position;
+use tidewater_connector::{Connector, Group, Payer, PayerOptions, Store, StoreError, Watchlist, Webhook};
+use tidewater_protocol::{Position, WalletId};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, OUTBOX};
 use crate::output::{Ending, Output};
-use crate::wallet_file;
+use crate::{files, wallet_file};
 
 /// A shorter token could be guessed.
 const MIN_TOKEN_BYTES: usize = 16;
@@ -28,16 +29,18 @@ pub struct Connect {
     /// The key file of a wallet to pay from. Repeat it for more wallets, or more keys of a policy.
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
-    /// A key file that every copy gets, and that needs no money. It takes the place of the group key that
-    /// the wallets name. Stop all copies for a minute before you add or change it.
+    /// The key file of the group wallet, which needs an account. Every order claims its idempotency key
+    /// in that wallet's book too, so give every copy the same [default: the one that the database names].
     #[arg(long, value_name = "FILE")]
     group_key: Option<PathBuf>,
-    /// Share no keys with wallets that have been in one connector with these under another group key.
-    /// What those have paid can then be paid again.
-    #[arg(long, requires = "group_key")]
-    apart: bool,
-    /// Read only the wallets' debits of this last stretch of time, such as `35d`. An older key is then
-    /// paid again if the database lacks it. It needs --group-key [default: all debits].
+    /// Have no group wallet. Each wallet can then pay the same idempotency key.
+    #[arg(long, conflicts_with = "group_key")]
+    keys_per_wallet: bool,
+    /// The folder for the copies of the wallets' books [default: `outbox`, beside the handovers].
+    #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
+    outbox: Option<PathBuf>,
+    /// Read only this last stretch of time of the books, such as `35d`. An older key is then paid again
+    /// if the outbox lacks it [default: all].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration)]
     horizon: Option<Duration>,
@@ -45,6 +48,13 @@ pub struct Connect {
     #[arg(long, env = "TIDEWATER_DATABASE", value_name = "URL", hide_env_values = true)]
     #[arg(default_value = "sqlite:connector.db?mode=rwc")]
     database: String,
+    /// Your word that the SQLite file has not been restored since its `-wal` file was written. It is needed
+    /// only if an earlier release or another program has written that.
+    #[arg(long)]
+    trust_wal: bool,
+    /// A file of wallets to watch, with one address on each line. Those of --key are always watched.
+    #[arg(long, value_name = "FILE")]
+    watch: Vec<PathBuf>,
     /// Where the API listens.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7500")]
     listen: SocketAddr,
@@ -77,10 +87,11 @@ impl Connect {
             listen.ip().is_loopback() || self.allow_plaintext,
             "the API would listen on {listen} without TLS; add --allow-plaintext if a proxy protects it"
         );
-        ensure!(
-            self.horizon.is_none() || self.key.is_empty() || self.group_key.is_some(),
-            "--horizon would hide the markers by which several wallets agree; give every copy the same --group-key"
-        );
+        let keys =
+            self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        let group_key = self.group_key.as_deref().map(wallet_file::read).transpose()?;
+        let listed = self.watch.iter().map(|it| read_wallets(it)).collect::<Result<Vec<_>, _>>()?;
         let webhook = self.webhook.zip(self.webhook_secret);
         let webhook = webhook.map(|(url, secret)| Webhook::new(&url, &secret)).transpose()?;
         crate::output::show_warnings();
@@ -89,6 +100,9 @@ impl Connect {
 
         let (genesis, client) = self.connection.open().await?;
         let first = check_first(&client, self.from).await;
+        if !self.trust_wal {
+            Store::check_log(&self.database)?;
+        }
         let store = match Store::open(
             &self.database,
             genesis.network(),
@@ -107,21 +121,23 @@ impl Connect {
         if let Some(position) = self.rewind_to {
             return rewind(&watchlist, &client, Position(position), output).await;
         }
-        let keys =
-            self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
-        let group_key = self.group_key.as_deref().map(wallet_file::read).transpose()?;
-        let options = PayerOptions {
-            horizon: self.horizon,
-            group_key: group_key.map(|it| it.key),
-            is_apart: self.apart,
-            heeded: None,
-            has_copies: true,
+        let own = BTreeSet::from_iter(keys.iter().map(|it| it.0));
+        let group = match self.keys_per_wallet {
+            true => Group::PerWallet,
+            false => store.group(group_key.as_ref().map(|it| it.wallet), &own).await?,
         };
-        let payer = Payer::new(client, store.clone(), keys.collect::<Result<_, _>>()?, options)?;
+        let options = PayerOptions {
+            folder: self.outbox.unwrap_or_else(|| handovers.with_file_name(OUTBOX)),
+            horizon: self.horizon,
+            group,
+            group_key: group_key.map(|it| it.key),
+            earlier: Some(store.clone()),
+        };
+        let payer = Payer::new(client, keys, options)?;
+        watchlist.always_watch(own.into_iter().chain(listed.concat())).await;
         let port = TcpListener::bind(listen)
             .await
             .with_context(|| format!("cannot listen on {listen}"))?;
-        tokio::spawn(payer.clone().keep_early_rejections_when_possible());
         let mut terminate = signal(SignalKind::terminate())?;
         let url = format!("http://{}", port.local_addr()?);
         output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))?;
@@ -130,6 +146,15 @@ impl Connect {
             _ = terminate.recv() => Ok(Ending::Success),
         }
     }
+}
+
+fn read_wallets(path: &Path) -> anyhow::Result<Vec<WalletId>> {
+    let text = files::read(path)?;
+    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
+    let wallet = |(number, line): (usize, &str)| {
+        line.parse().map_err(|why| anyhow!("{}: line {number} is no address: {why}", path.display()))
+    };
+    lines.filter(|it| !it.1.is_empty()).map(wallet).collect()
 }
 
 /// A feed that began beyond the log's end would never file the credits up to there.

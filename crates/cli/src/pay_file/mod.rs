@@ -1,25 +1,24 @@
 //! `tidewater pay-file`. Nothing is paid until the whole file has been checked, and each reference is
 //! paid at most once, however often the command is killed and run again.
 
-mod doubts;
+mod control;
 mod results;
 mod run;
-mod turn;
 
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::path::PathBuf;
-use std::time::Instant;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
 use tidewater_client::{OutboxError, SignError};
-use tidewater_connector::{Payer, PayerOptions, Status, StoreError};
+use tidewater_connector::{Failure, Instruction, Payer, PayerOptions, Payment, Status, StoreError};
 use tidewater_protocol::{Committee, Currency};
 use tidewater_sheet::{Layout, Row};
 
+use self::control::Control;
 use self::run::Run;
 use crate::commands::outbox_folder::OutboxOptions;
 use crate::connection::Connection;
@@ -39,11 +38,11 @@ pub struct PayFile {
     /// Check the file and the balance, show the total, and pay nothing.
     #[arg(long)]
     dry_run: bool,
-    /// Your word that the unpaid rows are new payments, and no earlier ones under respelled references.
-    /// A refusal shows the code, which holds for that file. Without a code, it covers only earlier
-    /// references that are too long for the ledger to show.
-    #[arg(long, value_name = "CODE", require_equals = true)]
-    new: Option<Option<String>>,
+    /// A name for this payout, such as `payroll-2027-01`. Once it has begun, it takes only the same rows.
+    #[arg(long, value_name = "NAME", required_unless_present = "dry_run")]
+    run: Option<String>,
+    #[command(flatten)]
+    control: Control,
     #[command(flatten)]
     layout: Layout,
     #[command(flatten)]
@@ -75,20 +74,22 @@ impl PayFile {
         let (committee, refusal) = (client.network().committee(), || format!("cannot pay {name}"));
         let rows = self.layout.read(&bytes, wallet, &committee).with_context(refusal)?;
         let total = decimals(&committee, totals(&rows)?);
+
+        let signers = keys.iter().map(|it| it.1.id()).collect();
+        // Without a horizon, so that a row is found however long ago it was paid.
+        let options = PayerOptions {
+            folder: self.outbox.folder.path(&self.connection),
+            earlier: self.outbox.folder.earlier(&client, &self.connection, wallet).await?,
+            ..PayerOptions::default()
+        };
+        let payer = Payer::new(client.clone(), keys, options)?;
+        let run = Run { rows: &rows, keys: signers, payer, client: &client };
+        let note = self.run.as_deref().map(|it| run.note(it)).transpose()?;
+        let (mut payments, is_new) = self.check(&run, note.as_ref()).await.with_context(refusal)?;
+
         let sums: Vec<_> =
             total.iter().map(|(currency, sum)| format!("{sum} {currency}")).collect();
         output.say(format_args!("rows     {}\ntotal    {}", rows.len(), sums.join(", ")))?;
-
-        let store = self.outbox.folder.store(&client, &self.connection, wallet).await?;
-        let signers = keys.iter().map(|it| it.1.id()).collect();
-        let heeded = Some(self.outbox.open(&client, &self.connection));
-        // A row must be told apart from every earlier payment, however old.
-        let options = PayerOptions { heeded, ..PayerOptions::default() };
-        let payer = Payer::new(client.clone(), store.clone(), keys, options)?;
-        let word = self.new.as_ref().map(Option::as_deref);
-        let run = Run { rows: &rows, keys: signers, word, payer, client: &client, store };
-        let began = Instant::now();
-        let mut payments = run.check().await.with_context(refusal)?;
         let paid_before = payments.iter().filter(|it| it.status == Status::Applied).count();
         let mut rejected = Vec::new();
         for (row, it) in rows.iter().zip(&payments).filter(|it| it.1.status == Status::Rejected) {
@@ -110,11 +111,12 @@ impl PayFile {
         };
 
         results::clear(path)?;
-        run.pay(&mut payments, began.elapsed()).await.with_context(refusal)?;
-        let finishing = tokio::spawn(async move { Run::finish(&run.payer).await });
+        if let Some(note) = note.filter(|_| is_new) {
+            run.begin(note).await.with_context(refusal)?;
+        }
+        run.pay(&mut payments).await?;
         results::write(path, &rows, &payments, &committee)
             .context("the rows have been sent; run the same command again for their outcomes")?;
-        finishing.await?;
 
         let count = |status| payments.iter().filter(|it| it.status == status).count();
         let (applied, open) =
@@ -134,6 +136,31 @@ impl PayFile {
         let text = format!("applied  {applied}\nfailed   {failed}\nopen     {open}\n{advice}");
         output.show(&summary, text).map(|()| ending)
     }
+
+    /// What has become of each row so far, and whether the run is new. Fails unless all the others can be paid.
+    async fn check(
+        &self,
+        run: &Run<'_>,
+        note: Option<&Instruction>,
+    ) -> anyhow::Result<(Vec<Payment>, bool)> {
+        // The note comes before any of its rows, so it is sought after them.
+        let review = run.review().await;
+        let is_new = match note {
+            Some(note) => !run.has_begun(note).await?,
+            None => true,
+        };
+        let ((payments, cover), committee) = (review?, run.client.network().committee());
+        let unpaid = run.unpaid(&payments);
+        if is_new && !unpaid.is_empty() {
+            let control = match self.dry_run {
+                true => self.control.clone(),
+                false => self.control.or_ask(run.rows, &unpaid, &committee)?,
+            };
+            control.check(run.rows, &unpaid, &committee)?;
+        }
+        // This names the sum of the unpaid rows, so it comes last.
+        cover.map(|()| (payments, is_new))
+    }
 }
 
 /// Whether it is no fault of the file, whose rows an earlier run may have paid.
@@ -141,6 +168,7 @@ fn hides_outcome(cause: &(dyn Error + 'static)) -> bool {
     let kind = cause.downcast_ref().map(io::Error::kind);
     cause.is::<StoreError>()
         || cause.is::<SignError>()
+        || cause.is::<Failure>()
         || matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
 

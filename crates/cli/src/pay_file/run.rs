@@ -1,38 +1,71 @@
 //! Checks the rows against the ledger, and pays those that are left.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use tidewater_client::{Client, OutboxError};
-use tidewater_connector::{Payer, Payment, Status, Store};
-use tidewater_protocol::{PublicKey, Settings, Timestamp};
+use tidewater_connector::{Failure, Instruction, Payer, Payment, Status};
+use tidewater_protocol::{Action, Digest, PublicKey, Reference, Settings, codec};
 use tidewater_sheet::{Row, report};
 
-use super::doubts::{self, Word};
 use super::totals;
-use super::turn::Turns;
-use crate::output;
+use crate::output::MayBePaid;
 
-/// For how long a turn signs orders, beyond the time of its check. If its run is killed, another file
-/// waits for that and for one order's lifetime.
-const TURN_LENGTH: Duration = Duration::from_secs(20);
+const OTHER_ROWS: &str = "this --run has been begun with other rows. To go on with it, give the file \
+    as it was then. For other payments, choose a new name";
 
 pub struct Run<'a> {
     pub rows: &'a [Row],
     pub keys: Vec<PublicKey>,
-    pub word: Word<'a>,
     pub payer: Arc<Payer>,
     pub client: &'a Client,
-    pub store: Store,
 }
 
 impl Run<'_> {
-    /// What has become of each row so far. Fails unless all the others can be paid.
-    pub async fn check(&self) -> anyhow::Result<Vec<Payment>> {
+    /// The note that ties a run's name to all its rows, in whichever order.
+    pub fn note(&self, name: &str) -> anyhow::Result<Instruction> {
+        let text = format!("pay-file run {name}");
+        let reference = Reference::from_text(name).and(Reference::from_text(&text));
+        let reference =
+            reference.with_context(|| format!("--run {name:?} is no name: {}", Reference::FAULTS))?;
+        let mut rows = Vec::from_iter(self.rows.iter().map(|Row { instruction: it, leg, .. }| {
+            Digest::sha256(&codec::encode(&(it.reference, leg, &it.memo))).0
+        }));
+        rows.sort_unstable();
+        Ok(Instruction {
+            wallet: self.rows[0].leg.from,
+            reference,
+            text: Reference::text_to_carry(&text).into(),
+            action: Action::Note,
+            memo: format!("rows {}", Digest::sha256(rows.as_flattened())).into(),
+        })
+    }
+
+    /// Whether the wallet's book has the note. Fails if it has another under that name.
+    pub async fn has_begun(&self, note: &Instruction) -> anyhow::Result<bool> {
+        match self.payer.review([note].into_iter()).await?[0].status {
+            Status::Applied => Ok(true),
+            Status::Pending => Ok(false),
+            _ => bail!(OTHER_ROWS),
+        }
+    }
+
+    /// Of two files that begin one run together, the ledger takes one.
+    pub async fn begin(&self, note: Instruction) -> anyhow::Result<()> {
+        let noted = self.payer.start(note).await.await;
+        match (noted.status, noted.reason.unwrap_or_default()) {
+            (Status::Applied, _) => Ok(()),
+            (Status::Pending | Status::Expired, why) => Err(anyhow!(why).context(MayBePaid)),
+            (Status::Refused, why) => bail!("the wallet cannot pay: {why}"),
+            _ => bail!(OTHER_ROWS),
+        }
+    }
+
+    /// What has become of each row so far, and whether the account covers the others.
+    pub async fn review(&self) -> anyhow::Result<(Vec<Payment>, anyhow::Result<()>)> {
         let (rows, wallet) = (self.rows, self.rows[0].leg.from);
         let review = || self.payer.review(rows.iter().map(|it| &it.instruction));
         let account = async |currency| {
@@ -41,8 +74,8 @@ impl Run<'_> {
             both.map(|it| (it.0.statement.amount, it.1.statement.clone()))
         };
         let accounts = try_join_all(totals(rows)?.into_keys().map(&account));
-        let (accounts, mut payments) =
-            tokio::try_join!(accounts.err_into::<OutboxError>(), review())?;
+        let accounts = accounts.err_into::<OutboxError>().err_into::<Failure>();
+        let (accounts, mut payments) = tokio::try_join!(accounts, review())?;
         if self.cover(&payments, &accounts).is_err() {
             // A killed run's payment may have come after the review, and before the balances.
             payments = review().await?;
@@ -52,17 +85,12 @@ impl Run<'_> {
             true => (*line, format!("{reference} has been paid with other contents")),
             false => (
                 *line,
-                format!("{reference} was rejected with other contents; it needs a new reference"),
+                format!("{reference} was rejected with other contents, or cancelled; it needs a new reference"),
             ),
         };
         report(having(Status::Conflict).map(fault).collect())?;
-
-        let spellings = self.store.spellings().await?;
-        let paid = having(Status::Applied).map(|it| it.0);
-        // That only spares a later file a doubt.
-        _ = self.keep(paid.filter(|it| !spellings.contains_key(&it.instruction.reference))).await;
-        doubts::check(rows, &self.unpaid(&payments), self.word, &self.payer, &spellings).await?;
-        self.cover(&payments, &accounts).map(|()| payments)
+        let cover = self.cover(&payments, &accounts);
+        Ok((payments, cover))
     }
 
     /// A rejection would use up a row's reference, and leave the file paid in part.
@@ -94,76 +122,16 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Pays the rows that a check has left open. That check took `check_time`.
-    pub async fn pay(
-        &self,
-        payments: &mut Vec<Payment>,
-        check_time: Duration,
-    ) -> anyhow::Result<()> {
+    /// Pays the rows that a review has left open.
+    pub async fn pay(&self, payments: &mut [Payment]) -> anyhow::Result<()> {
         let unpaid = self.unpaid(payments);
-        let Some(&&Row { leg, .. }) = unpaid.first() else { return Ok(()) };
-        let due = totals(unpaid.iter().copied())?;
-        let marker = self.payer.marker(leg.from, &due).await?;
-        let marker = marker.context(
-            "the keys in --from cannot pay these rows and their turn, which takes one minor unit",
-        )?;
-        let file = doubts::name_of(self.rows);
-        let turns = Turns { payer: &self.payer, file, wallet: leg.from, marker };
-        let mut length = TURN_LENGTH + 2 * check_time;
-        let mut goes_on = self.pay_in_turn(payments, &turns, &mut length).await?;
-        while goes_on {
-            // Some rows may be paid by now, so the results must be written.
-            goes_on = self.pay_in_turn(payments, &turns, &mut length).await.unwrap_or_else(|why| {
-                output::note(format_args!("cannot pay the other rows: {why:#}\n"));
-                false
-            });
-        }
-        Ok(())
-    }
-
-    /// What can be done while the results are written.
-    pub async fn finish(payer: &Payer) {
-        payer.keep_early_rejections().await;
-        payer.finish().await;
-    }
-
-    /// Says whether the turn was too short.
-    async fn pay_in_turn(
-        &self,
-        payments: &mut Vec<Payment>,
-        turns: &Turns<'_>,
-        length: &mut Duration,
-    ) -> anyhow::Result<bool> {
-        turns.wait().await?;
-        let (asked, turn) = (Instant::now(), turns.take(*length).await?);
-        let began = Instant::now();
-        match self.check().await {
-            Ok(checked) => *payments = checked,
-            Err(refusal) => {
-                turns.end(turn, false).await;
-                return Err(refusal);
-            }
-        }
-        let granted = std::mem::replace(length, TURN_LENGTH + 2 * began.elapsed());
-        self.send(payments, turn.until).await?;
-        if self.unpaid(payments).is_empty() {
-            turns.end(turn, payments.iter().all(|it| it.status != Status::Refused)).await;
-            return Ok(false);
-        }
-        // Deadlines that claim are a second apart.
-        Ok(asked.elapsed() + Duration::from_secs(2) >= granted)
-    }
-
-    async fn send(&self, payments: &mut [Payment], until: Timestamp) -> anyhow::Result<()> {
-        let unpaid = self.unpaid(payments);
-        self.keep(unpaid.iter().copied()).await?;
         let style =
             ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
         let bar = ProgressBar::new(unpaid.len() as u64).with_style(style);
         let (sender, mut started) = tokio::sync::mpsc::channel(self.rows.len());
         let starting = async move {
             for row in unpaid {
-                _ = sender.try_send(self.payer.start_until(row.instruction.clone(), until).await);
+                _ = sender.try_send(self.payer.start(row.instruction.clone()).await);
             }
         };
         let collecting = async {
@@ -177,12 +145,7 @@ impl Run<'_> {
         Ok(())
     }
 
-    async fn keep(&self, rows: impl Iterator<Item = &Row>) -> anyhow::Result<()> {
-        let texts = Vec::from_iter(rows.map(|it| (it.instruction.reference, &*it.reference)));
-        Ok(self.store.keep_spellings(&texts).await?)
-    }
-
-    fn unpaid(&self, payments: &[Payment]) -> Vec<&Row> {
+    pub fn unpaid(&self, payments: &[Payment]) -> Vec<&Row> {
         self.rows.iter().zip(payments).filter(|it| it.1.status.is_open()).map(|it| it.0).collect()
     }
 }

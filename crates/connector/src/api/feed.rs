@@ -16,13 +16,14 @@ use super::{Problem, parse_reference};
 use crate::condition::Condition;
 use crate::movement::{NUMBERS_PER_POSITION, Page};
 use crate::store::Filter;
-use crate::{Store, Watchlist};
+use crate::{Payer, Store, Watchlist};
 
 /// The most movements in a page.
 const MAX_PAGE_MOVEMENTS: usize = 1000;
 
 #[derive(Clone)]
 pub(crate) struct FeedState {
+    pub payer: Arc<Payer>,
     pub store: Store,
     pub watchlist: Arc<Watchlist>,
     pub condition: Arc<Condition>,
@@ -35,7 +36,11 @@ fn unavailable(why: String) -> Problem {
 }
 
 pub(super) fn routes() -> OpenApiRouter<FeedState> {
-    OpenApiRouter::new().routes(routes!(watch)).routes(routes!(movements)).routes(routes!(status))
+    OpenApiRouter::new()
+        .routes(routes!(watch))
+        .routes(routes!(unproven))
+        .routes(routes!(movements))
+        .routes(routes!(status))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -48,6 +53,10 @@ struct Wallets {
     /// there too. Readers go back with the answer's `after`.
     #[schema(nullable = false)]
     from: Option<u64>,
+    /// The position that a stopped feed has named. It says that you have watched all your wallets again,
+    /// or need nothing that the feed may lack.
+    #[schema(nullable = false)]
+    acknowledge: Option<u64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -80,6 +89,7 @@ struct WebhookProgress {
 }
 
 /// Watch wallets. Their movements are filed from the position in the answer on. It is safe to repeat.
+/// The connector needs a key for this, since it leaves a note of the call on the ledger.
 #[utoipa::path(
     post, path = "/v1/watched", tag = "feed", request_body = Wallets,
     responses(
@@ -91,8 +101,37 @@ async fn watch(
     State(feed): State<FeedState>,
     body: Result<Json<Wallets>, JsonRejection>,
 ) -> Result<Json<Progress>, Problem> {
-    let Json(Wallets { wallets, from }) = body?;
-    Ok(Json(feed.watchlist.watch(&wallets, from.map(Position)).await?.into()))
+    let Json(Wallets { wallets, from, acknowledge }) = body?;
+    let from = from.map(Position);
+    let since = match wallets.is_empty() {
+        true => feed.watchlist.watch(&[], from).await?,
+        false => feed.watchlist.watch_with_note(wallets, from, &feed.payer).await?,
+    };
+    if let Some(position) = acknowledge {
+        feed.store.acknowledge(Position(position), &feed.payer.client).await?;
+    }
+    Ok(Json(since.into()))
+}
+
+#[derive(Serialize, ToSchema)]
+struct Unproven {
+    #[schema(value_type = String)]
+    wallet: WalletId,
+    /// The position from which its movements are complete.
+    complete_from: u64,
+}
+
+/// List the wallets for which the feed has stopped after an upgrade from b1e7e849.
+#[utoipa::path(
+    get, path = "/v1/watched/unproven", tag = "feed",
+    responses(
+        (status = OK, description = "Those that you have not watched again", body = Vec<Unproven>),
+        (status = "default", description = "The call failed", body = Problem),
+    ),
+)]
+async fn unproven(State(feed): State<FeedState>) -> Result<Json<Vec<Unproven>>, Problem> {
+    let all = feed.store.unproven().await?.into_iter();
+    Ok(Json(all.map(|(wallet, it)| Unproven { wallet, complete_from: it.0 }).collect()))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -127,6 +166,7 @@ async fn movements(
         reference: reference.as_deref().map(parse_reference).transpose()?,
     };
     feed.condition.check_movements().await.map_err(unavailable)?;
+    feed.store.check_halt().await?;
     let entries = feed.store.entries(filter, MAX_PAGE_MOVEMENTS).await?;
     check_after(&feed, after.unwrap_or(0)).await?;
     let next = entries.last().map_or(after.unwrap_or(0), |it| it.0);
@@ -165,6 +205,7 @@ async fn check_after(feed: &FeedState, after: i64) -> Result<(), Problem> {
 )]
 async fn status(State(feed): State<FeedState>) -> Result<Json<Progress>, Problem> {
     feed.condition.check_feed().map_err(unavailable)?;
+    feed.store.check_halt().await?;
     let mut progress = Progress::from(feed.store.cursor().await?.next_position);
     if let Some(name) = feed.webhook {
         let next = feed.store.delivered(name).await?.last;

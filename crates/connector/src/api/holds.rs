@@ -8,15 +8,14 @@ use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use serde::Deserialize;
 use tidewater_client::{Hold, hold_life};
-use tidewater_protocol::{Action, Digest, HoldTerms, Secret, Timestamp, TransferId, WalletId};
+use tidewater_protocol::{Action, Digest, HoldTerms, Secret, TransferId, WalletId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Problem;
 use super::payments::{Key, NewPayment, answer, parse_amount};
-use crate::payer::Times;
-use crate::{Instruction, Payer, Payment};
+use crate::{Payer, Payment};
 
 pub(super) fn routes() -> OpenApiRouter<Arc<Payer>> {
     OpenApiRouter::new()
@@ -61,13 +60,12 @@ async fn place_hold(
     })?;
     let expiry = hold_life::expiry(payer.client.now().await, life);
     let instruction = payment
-        .instruction(&payer, Key::of(&headers)?.reference, |legs| {
+        .instruction(&payer, Key::of(&headers)?, |legs| {
             let resolver = resolver.unwrap_or(legs[0].from);
             Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() }
         })
         .await?;
-    let times = Times { until: Timestamp::NEVER, hold_life: Some(life) };
-    answer(payer.start_with(instruction, times).await.await)
+    answer(payer.start_with(instruction, Some(life)).await.await)
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -143,11 +141,11 @@ async fn release_hold(
 async fn end(
     payer: &Arc<Payer>,
     signer: Option<WalletId>,
-    Key { reference }: Key,
+    key: Key,
     hold: &Hold,
     action: Action,
 ) -> Result<Json<Payment>, Problem> {
     let wallet = payer.wallet(signer).map_err(Problem::invalid)?;
     let memo = hold.record.transfer.memo().into();
-    answer(payer.start(Instruction { wallet, reference, action, memo }).await.await)
+    answer(payer.start(key.instruction(wallet, action, memo)).await.await)
 }

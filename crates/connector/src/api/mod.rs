@@ -14,14 +14,15 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing};
 use serde::Serialize;
-use tidewater_client::{OutboxError, ReadError};
+use tidewater_client::ReadError;
 use tidewater_protocol::{Digest, Reference};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 
 pub(crate) use self::feed::FeedState;
-use crate::Payer;
+use crate::calls::CallError;
+use crate::{Failure, FeedError, Payer};
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Tidewater connector"), security(("token" = [])))]
@@ -98,9 +99,25 @@ impl From<ReadError> for Problem {
     }
 }
 
-impl From<OutboxError> for Problem {
-    fn from(error: OutboxError) -> Self {
+impl From<Failure> for Problem {
+    fn from(error: Failure) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+    }
+}
+
+impl From<FeedError> for Problem {
+    fn from(error: FeedError) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+    }
+}
+
+impl From<CallError> for Problem {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::Database(error) => error.into(),
+            CallError::NoKey | CallError::Refused(_) => Self::invalid(error.to_string()),
+            CallError::Open(_) => Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Problem, parse_reference};
-use crate::outcomes::Unused;
+use crate::payment::CANCELLED;
 use crate::{Instruction, Payee, Payer, Payment, Status};
 
 /// Enough for 10,000 payments with memos of 500 bytes.
@@ -27,6 +27,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Payer>> {
         .routes(routes!(pay_batch))
         .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))
         .routes(routes!(pay, find_payment))
+        .routes(routes!(cancel))
         .routes(routes!(get_receipt))
 }
 
@@ -52,14 +53,14 @@ impl NewPayment {
     pub async fn instruction(
         self,
         payer: &Payer,
-        reference: Reference,
+        key: Key,
         action: impl FnOnce(Vec<Leg>) -> Action,
     ) -> Result<Instruction, Problem> {
         let Self { from, to, amount, currency, memo } = self;
         let wallet = payer.wallet(from).map_err(Problem::invalid)?;
         let amount = parse_amount(payer, currency, &amount).await?;
         let action = action(vec![Leg { from: wallet, to: to.wallet, currency, amount }]);
-        Ok(Instruction { wallet, reference, action, memo: to.memo(memo).into() })
+        Ok(key.instruction(wallet, action, to.memo(memo).into()))
     }
 }
 
@@ -78,24 +79,34 @@ pub(super) async fn parse_amount(
 pub(super) struct Key {
     /// Your reference, such as INV-42 or a UETR. Each takes effect at most once.
     #[param(rename = "Idempotency-Key", value_type = String)]
-    pub reference: Reference,
+    reference: Reference,
+    #[param(ignore)]
+    text: Vec<u8>,
 }
 
 impl Key {
+    fn parse(text: &str) -> Result<Self, Problem> {
+        Ok(Self { reference: parse_reference(text)?, text: Reference::text_to_carry(text).into() })
+    }
+
+    pub fn instruction(self, wallet: WalletId, action: Action, memo: Vec<u8>) -> Instruction {
+        Instruction { wallet, reference: self.reference, text: self.text, action, memo }
+    }
+
     pub fn of(headers: &HeaderMap) -> Result<Self, Problem> {
         let text = headers.get("idempotency-key").and_then(|it| str::from_utf8(it.as_bytes()).ok());
         let advice = "send your reference, in UTF-8, as the header `Idempotency-Key`";
         let text = text.ok_or(Problem::new(StatusCode::BAD_REQUEST, advice))?;
         // Some libraries send it in quotes, as a structured field. That must not be a second reference.
         let bare = text.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
-        Ok(Self { reference: parse_reference(bare.unwrap_or(text))? })
+        Self::parse(bare.unwrap_or(text))
     }
 }
 
 /// Only a receipt is a success, so that a client's usual retries do the right thing.
 pub(super) fn answer(payment: Payment) -> Result<Json<Payment>, Problem> {
     let (status, advice) = match payment.status {
-        Status::Applied | Status::Rejected => return Ok(Json(payment)),
+        Status::Applied | Status::Rejected | Status::Cancelled => return Ok(Json(payment)),
         Status::Conflict => (StatusCode::CONFLICT, ""),
         Status::Refused => (StatusCode::UNPROCESSABLE_ENTITY, ""),
         Status::Expired | Status::Pending => {
@@ -120,7 +131,7 @@ async fn pay(
 ) -> Result<Json<Payment>, Problem> {
     let instruction = body?
         .0
-        .instruction(&payer, Key::of(&headers)?.reference, |legs| Action::Pay { legs })
+        .instruction(&payer, Key::of(&headers)?, |legs| Action::Pay { legs })
         .await?;
     answer(payer.start(instruction).await.await)
 }
@@ -151,8 +162,8 @@ async fn pay_batch(
             true => Problem::invalid(format!("item {index}: {}", it.message)),
             false => it,
         };
-        let reference = parse_reference(&reference).map_err(of_item)?;
-        let instruction = payment.instruction(&payer, reference, |legs| Action::Pay { legs });
+        let key = Key::parse(&reference).map_err(of_item)?;
+        let instruction = payment.instruction(&payer, key, |legs| Action::Pay { legs });
         instructions.push(instruction.await.map_err(of_item)?);
     }
     let mut started = Vec::new();
@@ -168,6 +179,9 @@ async fn pay_batch(
 struct Wanted {
     /// The reference or UETR under which it was paid.
     reference: String,
+    /// The wallet that has paid it. Only a connector with `--keys-per-wallet` needs this.
+    #[param(value_type = Option<String>)]
+    from: Option<WalletId>,
 }
 
 /// Find one of your own payments. For those of others, search the movements.
@@ -182,10 +196,38 @@ async fn find_payment(
     State(payer): State<Arc<Payer>>,
     wanted: Result<Query<Wanted>, QueryRejection>,
 ) -> Result<Json<Payment>, Problem> {
-    let found = payer.find(parse_reference(&wanted?.reference)?).await?;
-    found
-        .map(Json)
-        .map_err(|_: Unused| Problem::new(StatusCode::NOT_FOUND, "no payment has this reference"))
+    let Query(Wanted { reference, from }) = wanted?;
+    let wallet = payer.keeper(from).map_err(Problem::invalid)?;
+    let unused = "no payment has this reference so far; for a final no, cancel it";
+    let found = payer.find(wallet, parse_reference(&reference)?).await?;
+    found.map(Json).ok_or(Problem::new(StatusCode::NOT_FOUND, unused))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Cancellation {
+    /// The wallet that was to pay. Only a connector with `--keys-per-wallet` needs this.
+    #[schema(value_type = Option<String>, nullable = false)]
+    from: Option<WalletId>,
+}
+
+/// Make sure that a key which has not been paid never is. The answer tells whichever came first.
+#[utoipa::path(
+    post, path = "/v1/payments/cancel", tag = "payments", params(Key), request_body = Cancellation,
+    responses(
+        (status = OK, description = "It is cancelled, or was applied or rejected before", body = Payment),
+        (status = "default", description = "503: repeat the call", body = Problem),
+    ),
+)]
+async fn cancel(
+    State(payer): State<Arc<Payer>>,
+    headers: HeaderMap,
+    body: Result<Json<Cancellation>, JsonRejection>,
+) -> Result<Json<Payment>, Problem> {
+    let (key, wallet) = (Key::of(&headers)?, payer.keeper(body?.from).map_err(Problem::invalid)?);
+    let note = key.instruction(wallet, Action::Note, CANCELLED.into());
+    let (reference, noted) = (note.reference, payer.start(note).await.await);
+    answer(payer.find(wallet, reference).await?.unwrap_or(noted))
 }
 
 #[derive(Serialize)]

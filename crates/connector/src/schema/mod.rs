@@ -3,27 +3,14 @@
 pub(crate) mod ownership;
 
 use sqlx::{Row, query, raw_sql};
-use tidewater_protocol::{NetworkId, Position};
+use tidewater_protocol::{Digest, NetworkId, Position};
 
 use crate::database::InTime;
-use crate::{Store, StoreError};
+use crate::{Store, StoreError, stamps};
 
-/// Each runs once, and `feed.steps` counts those that have. Only add to this list.
-const STEPS: &[&str] = &[
-    include_str!("1.sql"),
-    include_str!("2.sql"),
-    include_str!("misfiled.sql"),
-    include_str!("3.sql"),
-    include_str!("4.sql"),
-    include_str!("5.sql"),
-    include_str!("6.sql"),
-    include_str!("7.sql"),
-    include_str!("8.sql"),
-    include_str!("9.sql"),
-    include_str!("10.sql"),
-    include_str!("11.sql"),
-    include_str!("12.sql"),
-];
+/// Each runs once, and `feed.steps` has the number of the last that has. Only add to this list.
+const STEPS: [(i64, &str); 3] =
+    [(1, include_str!("1.sql")), (13, include_str!("13.sql")), (14, include_str!("14.sql"))];
 
 impl Store {
     /// All or nothing. A database that has no name is named after its place.
@@ -51,9 +38,20 @@ impl Store {
             return Err(StoreError::OtherNetwork(other));
         }
         // The column comes with the second step, and the first can be repeated.
-        let done =
-            found.as_ref().and_then(|it| it.try_get::<i64, _>("steps").ok()).unwrap_or(0) as usize;
-        for &step in STEPS.get(done..).ok_or(StoreError::Newer)? {
+        let due = match found.as_ref().and_then(|it| it.try_get::<i64, _>("steps").ok()) {
+            Some(done) => {
+                &STEPS[STEPS.iter().position(|it| it.0 == done).ok_or(StoreError::Newer)? + 1..]
+            }
+            None => &STEPS,
+        };
+        if due.is_empty() {
+            return Ok(change.commit().in_time().await?);
+        }
+        let parent = match self.is_sqlite {
+            true => Some(stamps::name(&mut change).await?),
+            false => None,
+        };
+        for &(_, step) in due {
             raw_sql(step).execute(&mut *change).await?;
         }
         if found.is_none() {
@@ -64,13 +62,14 @@ impl Store {
                 .in_time()
                 .await?;
         }
-        if done < STEPS.len() {
-            query("UPDATE feed SET steps = $1, name = COALESCE(name, $2), earliest = COALESCE(earliest, next_position)")
-                .bind(STEPS.len() as i64)
-                .bind(self.place.to_string())
-                .execute(&mut *change)
-                .in_time()
-                .await?;
+        let update = query(
+            "UPDATE feed SET steps = $1, name = COALESCE(name, $2), secret = COALESCE(secret, $3), \
+            earliest = COALESCE(earliest, next_position)",
+        );
+        let update = update.bind(STEPS[STEPS.len() - 1].0).bind(self.place.to_string());
+        update.bind(Digest(rand::random()).to_string()).execute(&mut *change).in_time().await?;
+        if parent.is_some() {
+            stamps::stamp(&mut change, parent).await?;
         }
         Ok(change.commit().in_time().await?)
     }

@@ -42,7 +42,7 @@ pub(crate) async fn check(connection: &mut AnyConnection) -> Result<bool, StoreE
 async fn our_tables() -> sqlx::Result<BTreeMap<String, HashSet<String>>> {
     let mut model = AnyConnection::connect("sqlite::memory:").await?;
     let mut tables = BTreeMap::<_, HashSet<_>>::new();
-    for &step in STEPS {
+    for (_, step) in STEPS {
         raw_sql(step).execute(&mut model).await?;
         for (name, columns) in sqlite_tables(&mut model).await? {
             tables.entry(name).or_default().insert(columns);

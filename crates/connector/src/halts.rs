@@ -1,0 +1,102 @@
+//! Stops a feed that may lack movements which only the bank can name, until the bank has answered.
+
+use std::collections::HashSet;
+
+use sqlx::{query, query_as};
+use tidewater_client::Client;
+use tidewater_protocol::{Position, Timestamp, WalletId};
+
+use crate::calls::Call;
+use crate::database::{InTime, for_rows};
+use crate::{FeedError, Store};
+
+/// Why the feed waits for the bank.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Halt {
+    /// The log has the note of a call that the database lacks. It has watched wallets from this position.
+    #[error(
+        "the feed lacks a call that has watched wallets, as when its machine has been restored. Watch \
+        all your wallets again with `\"from\": {0}`, and add `\"acknowledge\": {0}` to the last of those \
+        calls. Then take every reader back to that answer's `after`"
+    )]
+    LostCall(Position),
+    /// An earlier release did not note when it began to watch these wallets.
+    #[error(
+        "b1e7e849 has written this database. If the members accepted a loss while it ran, some wallets \
+        may lack their first movements: /v1/watched/unproven lists them. Watch those again with a \
+        `from`. If there was no such loss, post `{{\"wallets\": [], \"acknowledge\": 0}}` to /v1/watched"
+    )]
+    Unproven,
+}
+
+impl Store {
+    /// Fails while the feed is halted. Another copy's sidecar may put a lost call back.
+    pub(crate) async fn check_halt(&self) -> Result<(), FeedError> {
+        let select = query_as(
+            "SELECT CASE WHEN NOT EXISTS (SELECT 1 FROM watched WHERE wallet = lost_call) THEN lost_from END, \
+            (SELECT min(wallet) FROM unproven) FROM feed GROUP BY only_row",
+        );
+        let row: (Option<i64>, Option<String>) = select.fetch_one(&self.readers).in_time().await?;
+        match row {
+            (Some(it), _) => Err(Halt::LostCall(Position(it.cast_unsigned())).into()),
+            (None, Some(_)) => Err(Halt::Unproven.into()),
+            (None, None) => Ok(()),
+        }
+    }
+
+    pub(crate) async fn halt_for(&self, Call { id, since }: Call) -> sqlx::Result<()> {
+        let update = query("UPDATE feed SET lost_call = $1, lost_from = $2");
+        self.write(update.bind(id.to_string()).bind(since.0.cast_signed())).await
+    }
+
+    /// Ends the halt that has named this position, if there is one. That makes up for every lost call so
+    /// far that watched from there or later.
+    pub(crate) async fn acknowledge(
+        &self,
+        position: Position,
+        client: &Client,
+    ) -> Result<(), FeedError> {
+        let statement = match self.check_halt().await {
+            Err(FeedError::Halted(Halt::LostCall(it))) if it == position => query(
+                "UPDATE feed SET lost_from = NULL, acknowledged_from = $1, acknowledged_until = $2 \
+                WHERE lost_from = $1",
+            )
+            .bind(position.0.cast_signed())
+            .bind(client.confirmed_now().await?.0.cast_signed()),
+            Err(FeedError::Halted(Halt::Unproven)) if position.0 == 0 => {
+                query("DELETE FROM unproven")
+            }
+            other => return other,
+        };
+        Ok(self.write(statement).await?)
+    }
+
+    /// The position that was last acknowledged, and when.
+    pub(crate) async fn acknowledged(&self) -> sqlx::Result<Option<(Position, Timestamp)>> {
+        let select = query_as(
+            "SELECT acknowledged_from, acknowledged_until FROM feed WHERE acknowledged_from IS NOT NULL",
+        );
+        let row: Option<(i64, i64)> = select.fetch_optional(&self.readers).in_time().await?;
+        Ok(row.map(|it| (Position(it.0.cast_unsigned()), Timestamp(it.1.cast_unsigned()))))
+    }
+
+    /// Each wallet that [`Halt::Unproven`] is about, with the position from which it is complete.
+    pub(crate) async fn unproven(&self) -> sqlx::Result<Vec<(WalletId, Position)>> {
+        let select = query_as(
+            "SELECT wallet, since FROM watched WHERE wallet IN (SELECT wallet FROM unproven) ORDER BY number",
+        );
+        let rows: Vec<(String, i64)> = select.fetch_all(&self.readers).in_time().await?;
+        let parse = |(wallet, since): (String, i64)| {
+            Ok((wallet.parse().map_err(sqlx::Error::decode)?, Position(since.cast_unsigned())))
+        };
+        rows.into_iter().map(parse).collect()
+    }
+
+    /// The bank has said from where it needs these wallets.
+    pub(crate) async fn note_proven(&self, wallets: &HashSet<WalletId>) -> sqlx::Result<()> {
+        let (mut change, wallets) = (self.begin().await?, Vec::from_iter(wallets));
+        let delete = "DELETE FROM unproven WHERE wallet IN (ROWS)";
+        for_rows(&mut change, delete, &wallets, 1, |to, it| to.bind(it.to_string())).await?;
+        change.commit().in_time().await
+    }
+}

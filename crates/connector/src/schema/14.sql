@@ -1,0 +1,29 @@
+-- Payments rest on the wallets' books. `orders` and `other_debits` stay, to be carried over into those.
+-- Without these tables, an earlier release that still runs gives no answer about a payment.
+DROP TABLE IF EXISTS cursors;
+DROP TABLE IF EXISTS applied;
+DROP TABLE IF EXISTS spellings;
+
+-- In its book, all the connector's wallets claim their keys.
+ALTER TABLE feed ADD COLUMN group_wallet TEXT;
+
+-- A random number that tells this feed's notes from those of another with its name.
+ALTER TABLE feed ADD COLUMN secret TEXT;
+-- The ledger's time when the feed first ran with that secret.
+ALTER TABLE feed ADD COLUMN secret_since BIGINT;
+-- A call that the log has and the database lacks, and the position from which it has watched wallets.
+ALTER TABLE feed ADD COLUMN lost_call TEXT;
+ALTER TABLE feed ADD COLUMN lost_from BIGINT;
+-- The bank has made up for the lost calls that watched from this position or later, up to this time.
+ALTER TABLE feed ADD COLUMN acknowledged_from BIGINT;
+ALTER TABLE feed ADD COLUMN acknowledged_until BIGINT;
+
+-- The wallets that b1e7e849 may have watched before their `since`, and filed through an accepted loss.
+CREATE TABLE IF NOT EXISTS unproven (wallet TEXT PRIMARY KEY);
+DELETE FROM unproven;
+-- If 5a038357 has had the database in between, each of the last three terms shows that b1e7e849 made it.
+INSERT INTO unproven SELECT wallet FROM watched
+WHERE since > 0 AND since <= COALESCE((SELECT min(position) FROM bookmarks), since) AND EXISTS (
+    SELECT 1 FROM feed WHERE steps IS NULL OR last_delivered > 0
+    OR earliest > (SELECT min(since) FROM watched) OR EXISTS (SELECT 1 FROM orders WHERE format IS NULL)
+);
