@@ -164,6 +164,8 @@ impl Layout {
             claims: Vec::new(),
             text: Vec::new(),
             memo: memo.into(),
+            claims: Vec::new(),
+            text: Vec::new(),
         };
         tidewater_client::unsigned(&order)?.check_fields(committee)?;
         let (text, Order { action, memo, .. }) = (Reference::text_to_carry(name).into(), order);
