@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tidewater_client::{OutboxAnswer, OutboxError, Refusal, SubmitError, Used};
+use tidewater_client::{OutboxAnswer, OutboxError, SubmitError, Used};
 use tidewater_protocol::{Order, Outcome, Receipt, Rejection, Timestamp, Transfer, TransferId};
 use utoipa::ToSchema;
 
@@ -105,7 +105,7 @@ impl Payment {
             },
             Err(SubmitError::Unknown(_)) => (Status::Pending, "there is no answer yet".into()),
             Err(SubmitError::Expired(_)) => (Status::Expired, "it never took effect".into()),
-            Err(SubmitError::Refused(why)) if is_busy(&why) => (Status::Pending, why.to_string()),
+            Err(SubmitError::Refused(why)) if why.is_temporary() => (Status::Pending, why.to_string()),
             Err(SubmitError::Refused(why)) => (Status::Refused, with_claimants(why, &sent)),
         };
         Self::without_receipt(status, Some(sent.id()), reason)
@@ -154,10 +154,6 @@ impl Payment {
             has_paid: status == Status::Applied,
         }
     }
-}
-
-fn is_busy(refusal: &Refusal) -> bool {
-    todo!()
 }
 
 /// The ledger does not say which of them it means.

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use tidewater_protocol::{Currency, HoldTerms, Leg, Reference};
 use tokio::runtime::Runtime;
 
+use crate::feed::{NOTARY, watching};
 use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
 use crate::postgres::Postgres;
 
@@ -20,7 +21,7 @@ const CAROL: &str = "localnet/wallets/carol.key";
 const SECRET: [u8; 32] = [7; 32];
 
 pub struct Connector {
-    process: Process,
+    pub process: Process,
     url: String,
 }
 
@@ -33,6 +34,11 @@ impl Connector {
         let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next();
         let welcome: Value = serde_json::from_str(&line.expect("it starts").unwrap()).unwrap();
         Self { process, url: welcome["url"].as_str().unwrap().into() }
+    }
+
+    /// With a database and an outbox of this name.
+    pub fn named(folder: &Folder, name: &str, options: &str) -> Self {
+        Self::start(folder, &format!("--database sqlite:{name}?mode=rwc --outbox {name}.outbox {options}"))
     }
 
     pub fn call(&self, path: &str, body: Option<Value>) -> (u16, Value) {
@@ -86,7 +92,7 @@ fn files_and_pays_once_across_kills(database: &str, copies: usize) {
     let (webhook, delivered) = flaky_webhook(&runtime);
     let secret = BASE64_STANDARD.encode(SECRET);
     let options =
-        format!("--database {database} --from 1 --webhook {webhook} --webhook-secret {secret}");
+        format!("{NOTARY} --database {database} --from 1 --webhook {webhook} --webhook-secret {secret}");
     let mut connectors: Vec<_> = (0..copies).map(|_| Connector::start(&folder, &options)).collect();
     let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
     assert_eq!(connectors[0].call("watched", Some(json!({ "wallets": [bob, bob] }))).0, 200);
@@ -108,8 +114,9 @@ fn files_and_pays_once_across_kills(database: &str, copies: usize) {
     let paid: Vec<_> = (0..100).map(|cents| format!("1.{cents:02}")).collect();
     eventually("all are delivered", || delivered.lock().unwrap().iter().eq(&paid));
     assert_eq!(amounts_of(&connectors[0].movements("")), paid);
-    let after_position_98 = format!("after={}&wallet={bob}", 99 * 16);
-    assert_eq!(amounts_of(&connectors[0].movements(&after_position_98)), paid[98..]);
+    // The note of the call has position 1.
+    let after_position_99 = format!("after={}&wallet={bob}", 100 * 16);
+    assert_eq!(amounts_of(&connectors[0].movements(&after_position_99)), paid[98..]);
 
     drop(connectors);
     pays_each_reference_once(&folder, database, copies);
@@ -119,8 +126,8 @@ fn files_and_pays_once_across_kills(database: &str, copies: usize) {
 /// has lost its database.
 fn pays_each_reference_once(folder: &Folder, database: &str, copies: usize) {
     let bob = folder.wallet(BOB).id();
-    let start =
-        |database: &str| Connector::start(folder, &format!("--database {database} --key {ALICE}"));
+    let options = format!("--key {ALICE} {NOTARY}");
+    let start = |database| Connector::start(folder, &format!("--database {database} {options}"));
     let amounts: Vec<_> =
         (200..800).map(|cents| format!("{}.{:02}", cents / 100, cents % 100)).collect();
     let item =
@@ -128,7 +135,7 @@ fn pays_each_reference_once(folder: &Folder, database: &str, copies: usize) {
     let batch = |count| Value::from_iter(amounts.iter().take(count).map(item));
     for round in 1..=5 {
         let mut all: Vec<_> = (0..copies).map(|_| start(database)).collect();
-        all.push(start(&format!("sqlite:rival-{round}?mode=rwc")));
+        all.push(Connector::named(folder, &format!("rival-{round}"), &options));
         std::thread::scope(|scope| {
             for connector in &all {
                 scope.spawn(move || connector.call("payments/batch", Some(batch(100 * round))));
@@ -144,8 +151,9 @@ fn pays_each_reference_once(folder: &Folder, database: &str, copies: usize) {
         answers.as_array().unwrap().iter().all(|it| it["status"] == "applied")
     });
     let last = folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 9")).json(0);
-    eventually("all are filed", || connector.movements("").last().unwrap()["id"] == last["id"]);
-    let mut credits = connector.movements("").split_off(100);
+    let credits = || connector.movements(&format!("wallet={bob}"));
+    eventually("all are filed", || credits().last().unwrap()["id"] == last["id"]);
+    let mut credits = credits().split_off(100);
     credits.pop();
     credits.sort_by_key(|it| it["amount"].to_string());
     assert_eq!(amounts_of(&credits), amounts);
@@ -175,7 +183,7 @@ fn the_api_answers_for_each_key_even_after_the_database_is_lost() {
     assert_eq!(connector.order("payments", "TOO-MUCH", body("9000000000")), rejected);
     assert_eq!(connector.call("payments?reference=TOO-MUCH", None), rejected);
 
-    let new = Connector::start(&folder, &format!("--key {ALICE} --database sqlite:new?mode=rwc"));
+    let new = Connector::named(&folder, "new", &format!("--key {ALICE}"));
     for connector in [&connector, &new] {
         assert_eq!(
             connector.call(&format!("payments?reference={}", uetr.to_uppercase()), None),
@@ -188,18 +196,17 @@ fn the_api_answers_for_each_key_even_after_the_database_is_lost() {
     let receipt = new.call(&format!("receipts/{}", paid.1["id"].as_str().unwrap()), None).1;
     folder.write("receipt.json", receipt.to_string());
     assert_eq!(folder.run("--json receipt verify receipt.json").json(0)["id"], paid.1["id"]);
-    eventually("it is filed", || !connector.movements("").is_empty());
-    assert_eq!(Vec::from_iter(connector.movements("").iter().map(|it| &it["customer"])), ["007"]);
+    let credits = || connector.movements(&format!("wallet={bob}"));
+    eventually("it is filed", || !credits().is_empty());
+    assert_eq!(Vec::from_iter(credits().iter().map(|it| &it["customer"])), ["007"]);
 }
 
 #[test]
 fn a_key_takes_effect_once_among_all_wallets_whichever_database_gets_it() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let start = |name: &str| {
-        let options = format!("--key {ALICE} --key {CAROL} --database sqlite:{name}?mode=rwc");
-        Connector::start(&folder, &options)
-    };
+    let options = format!("--key {ALICE} --key {CAROL} --group-key {ALICE}");
+    let start = |name: &str| Connector::named(&folder, name, &options);
     let [alice, bob, carol] = [ALICE, BOB, CAROL].map(|it| folder.wallet(it).id());
     let payment = |from| json!({ "from": from, "to": bob, "amount": "2", "currency": "USD" });
     let hold = |from| json!({ "payment": payment(from), "expires_in": "1h", "resolver": carol });
@@ -229,7 +236,7 @@ fn a_key_takes_effect_once_among_all_wallets_whichever_database_gets_it() {
         assert_eq!(new.order(&ended, "END", json!({})), settled);
     }
 
-    // Both have read the statements by now, so only the ledger can decide between them.
+    // Both have read the books by now, so only the ledger can decide between them.
     let second = start("second");
     assert_eq!(second.order("payments", "WARM", payment(carol)).1["status"], "applied");
     assert_eq!(first.order("payments", "LATE", payment(carol)).1["status"], "applied");
@@ -261,9 +268,8 @@ fn a_readers_cursor_skips_no_credit_when_the_database_is_lost() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let mut after = json!(0);
-    for (database, length, amount) in [("lost", 1, "1.00"), ("new", 2, "2.00")] {
-        let connector =
-            Connector::start(&folder, &format!("--database sqlite:{database}?mode=rwc"));
+    for (database, length, amount) in [("lost", 1, "1.00"), ("new", 3, "2.00")] {
+        let connector = Connector::named(&folder, database, NOTARY);
         eventually("it has caught up", || {
             connector.call("status", None).1["next_position"] == length
         });
@@ -292,7 +298,7 @@ fn it_finds_a_reference_leaves_out_rejections_and_refuses_what_is_wrong() {
     let command = format!("connect --api-token {TOKEN} --listen 127.0.0.1:0");
     folder.run(&command).assert_fails_with("takes a pass");
     let pass = folder.run("pass --member localnet/validator-0/governance.key").output;
-    let connector = Connector::start(&folder, &format!("--from 1 --pass {pass}"));
+    let connector = Connector::start(&folder, &format!("--from 1 {NOTARY} --pass {pass}"));
     let (alice, bob) = (folder.wallet(ALICE).id(), folder.wallet(BOB).id());
     eventually("the first payment has passed", || {
         connector.call("status", None).1["next_position"] != 0
@@ -316,6 +322,7 @@ fn it_finds_a_reference_leaves_out_rejections_and_refuses_what_is_wrong() {
         Value::from_iter(found.iter().map(fields)),
         json!([["debit", alice, bob, "2.50", "');--"], ["credit", bob, alice, "2.50", "');--"]])
     );
+    assert_eq!(found[0]["reference"], reference);
     assert!(connector.movements("reference=another").is_empty());
 
     assert_eq!(curl(&format!("{}/v1/movements", connector.url), &[], None).0, 401);
@@ -334,9 +341,7 @@ fn it_finds_a_reference_leaves_out_rejections_and_refuses_what_is_wrong() {
 fn a_hold_ends_once_and_each_of_its_movements_is_filed() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let start = |name| {
-        Connector::start(&folder, &format!("--key {ALICE} --database sqlite:{name}?mode=rwc"))
-    };
+    let start = |name| Connector::named(&folder, name, &format!("--key {ALICE}"));
     let (connector, alice, bob) = (start("first"), folder.wallet(ALICE), folder.wallet(BOB).id());
     eventually("it has caught up", || connector.call("status", None).1["next_position"] != 0);
     connector.call("watched", Some(json!({ "wallets": [alice.id(), bob] })));
@@ -394,7 +399,7 @@ fn a_hold_ends_once_and_each_of_its_movements_is_filed() {
 fn a_database_that_goes_back_under_a_running_connector_costs_no_credit_and_no_second_payment() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
     let _localnet = folder.localnet(1);
-    let options = format!("--key {ALICE} --key {CAROL} --from 1 --database {}", postgres.url);
+    let options = format!("--key {ALICE} --key {CAROL} --group-key {ALICE} --from 1 --database {}", postgres.url);
     let connector = Connector::start(&folder, &options);
     let [alice, bob, carol] = [ALICE, BOB, CAROL].map(|it| folder.wallet(it).id());
     let watch = |it| assert_eq!(connector.call("watched", Some(json!({ "wallets": [it] }))).0, 200);
@@ -406,25 +411,24 @@ fn a_database_that_goes_back_under_a_running_connector_costs_no_credit_and_no_se
     let restore = postgres.back_up();
     watch(carol);
     let paid = pay("A", alice, "1");
-    // For this answer it reads the statement, and so knows of that payment.
     assert_eq!(connector.call("payments?reference=B", None).0, 404);
-    eventually("it has followed", || is_at(6));
+    eventually("it has followed", || is_at(3));
 
     restore("--section=pre-data");
-    assert_eq!(pay("B", alice, "2").0, 503);
+    assert_eq!(pay("A", alice, "1"), paid, "no payment needs the database");
     restore("--exit-on-error");
     watch(bob);
     assert_eq!(pay("A", carol, "1").0, 409);
     assert_eq!(pay("A", alice, "1"), paid);
     assert_eq!(pay("B", alice, "2").1["status"], "applied");
-    eventually("it has followed again", || is_at(7));
-    assert_eq!(amounts_of(&connector.movements("reference=B")), ["2.00"]);
+    eventually("it has followed again", || is_at(5));
+    assert_eq!(amounts_of(&connector.movements(&format!("reference=B&wallet={bob}"))), ["2.00"]);
     assert_eq!(pay("B", carol, "2").0, 409);
 }
 
-/// A restore in one transaction makes a statement wait, and then gives it the older rows.
+/// A restore in one transaction locks every table, and leaves older rows.
 #[test]
-fn a_restore_between_two_statements_hides_no_payment() {
+fn a_restore_hides_no_payment() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
     let _localnet = folder.localnet(1);
     let (runtime, bob) = (Runtime::new().unwrap(), folder.wallet(BOB).id());
@@ -441,21 +445,16 @@ fn a_restore_between_two_statements_hides_no_payment() {
         Connector::start(&folder, &format!("--key {ALICE} --database {}", postgres.url));
     assert_eq!(connector.call("payments?reference=NONE", None).0, 404);
 
-    let restore = "SET statement_timeout = '60s'; LOCK other_debits; \
-        DO 'BEGIN WHILE (SELECT bool_and(granted) FROM pg_locks) LOOP PERFORM pg_sleep(0.01); END LOOP; END'; \
-        TRUNCATE cursors, other_debits";
-    let holders = "SELECT 1 FROM pg_locks WHERE relation = 'other_debits'::regclass AND mode = 'AccessExclusiveLock'";
-    let (body, mut answer) =
-        (json!({ "to": bob, "amount": "1", "currency": "USD" }), (0, Value::Null));
+    let restore = "LOCK feed, orders, other_debits; TRUNCATE orders, other_debits; SELECT pg_sleep(60)";
+    let holder = "FROM pg_locks WHERE relation = 'other_debits'::regclass AND mode = 'AccessExclusiveLock'";
+    let body = json!({ "to": bob, "amount": "1", "currency": "USD" });
     std::thread::scope(|scope| {
         scope.spawn(|| postgres.ask(restore));
-        eventually("the restore has begun", || !postgres.ask(holders).is_empty());
-        eventually("it answers", || {
-            answer = connector.order("payments", "OLD", body.clone());
-            answer.0 != 503
-        });
+        eventually("the restore has begun", || !postgres.ask(&format!("SELECT 1 {holder}")).is_empty());
+        assert_eq!(connector.order("payments", "OLD", body.clone()).1["id"], paid);
+        assert_eq!(connector.order("payments", "NEW", body.clone()).1["status"], "applied");
+        postgres.ask(&format!("SELECT pg_cancel_backend(pid) {holder}"));
     });
-    assert_eq!(answer.1["id"], paid);
 }
 
 /// As when the database's host loses power, and a standby takes its address.
@@ -463,8 +462,8 @@ fn a_restore_between_two_statements_hides_no_payment() {
 fn connections_that_fall_silent_are_given_up() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
     let _localnet = folder.localnet(1);
-    let connector = Connector::start(&folder, &format!("--from 1 --database {}", postgres.url));
-    connector.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()] })));
+    let options = format!("--from 1 {} --database {}", watching(&folder, &[BOB]), postgres.url);
+    let connector = Connector::start(&folder, &options);
     let silent = postgres.backends();
     // A connection that has just been used is not tried before the next use.
     (0..silent.len()).for_each(|_| drop(connector.call("status", None)));
@@ -490,12 +489,7 @@ fn a_settlement_that_has_paid_is_not_rejected_when_other_keys_of_a_policy_repeat
         run(&format!("wallet new {name}.key --for {firm}"));
     }
     run("wallet policy --key firm.recovery --keys a.key b.key c.key --threshold 2");
-    let all = ["a.key --key b.key", "c.key --key b.key", "b.key"].map(|keys| {
-        Connector::start(
-            &folder,
-            &format!("--key {keys} --database sqlite:{}?mode=rwc", &keys[..1]),
-        )
-    });
+    let all = ["a.key --key b.key", "c.key --key b.key", "b.key"].map(|keys| Connector::named(&folder, &keys[..1], &format!("--key {keys}")));
     let hold =
         json!({ "payment": { "to": bob, "amount": "10", "currency": "USD" }, "expires_in": "1h" });
     let ask_all = |path: &str, key, body: Value| {
@@ -505,40 +499,6 @@ fn a_settlement_that_has_paid_is_not_rejected_when_other_keys_of_a_policy_repeat
         first.1["id"].as_str().unwrap().to_owned()
     };
     ask_all(&format!("holds/{}/settle", ask_all("holds", "HOLD", hold)), "END", json!({}));
-}
-
-/// The tables and rows are as that build wrote them, but for the network's id and Bob's address.
-#[test]
-fn a_database_of_48063309_carries_on() {
-    let folder = Folder::new();
-    let _localnet = folder.localnet(1);
-    let bob = folder.wallet(BOB).id();
-    // The old build has filed position 1. It gets the id and the time that it has in this log.
-    let payment = |amount| json!({ "to": bob, "amount": amount, "currency": "USD" });
-    let other =
-        Connector::start(&folder, &format!("--key {ALICE} --database sqlite:other?mode=rwc"));
-    let old = other.order("payments", "OLD", payment("2")).1;
-    let dump = include_str!("../../../../samples/old/48063309-connector.sql")
-        .replace(
-            "00066492bb430b70c58ecc8f1fb75143bc07e2173a5e0d696df05214af3628ae",
-            old["id"].as_str().unwrap(),
-        )
-        .replace("2027-01-08T18:00:00.413226Z", old["time"].as_str().unwrap())
-        .replace("NETWORK", &folder.genesis().network().to_string())
-        .replace("BOB", &bob.to_string());
-    let load = "import sqlite3, sys; sqlite3.connect('connector.db').executescript(sys.argv[1])";
-    let mut python = std::process::Command::new("python3");
-    assert!(
-        python.args(["-c", load, &dump]).current_dir(folder.path("")).status().unwrap().success()
-    );
-
-    let connector = Connector::start(&folder, &format!("--key {ALICE}"));
-    connector.order("payments", "3", payment("3"));
-    eventually("the log has come that far", || connector.call("status", None).0 == 200);
-    eventually("it is filed", || connector.movements("").len() > 1);
-    assert_eq!(amounts_of(&connector.movements("")), ["1.50", "3.00"]);
-    assert_eq!(amounts_of(&connector.movements(&format!("reference=OLD&wallet={bob}"))), ["1.50"]);
-    assert_eq!(amounts_of(&connector.movements("after=18")), ["3.00"]);
 }
 
 #[test]

@@ -6,9 +6,9 @@ use serde_json::{Value, json};
 use tidewater_protocol::{Currency, Reference, TransferId};
 
 use crate::connector::Connector;
+use crate::feed::refusal;
 use crate::harness::{ALICE, BOB, Folder, eventually, signal};
 use crate::pay_file::balance;
-use crate::postgres::Postgres;
 
 /// Key files of funded wallets, in the order of their ids.
 fn wallets<const COUNT: usize>(folder: &Folder) -> [String; COUNT] {
@@ -26,10 +26,12 @@ fn empty_wallets<const COUNT: usize>(folder: &Folder) -> [String; COUNT] {
     names
 }
 
-/// With a database of its own.
+const GROUP: &str = "--group-key localnet/wallets/carol.key";
+
+/// With a database and an outbox of its own.
 fn start(folder: &Folder, keys: &[&str], options: &str) -> Connector {
     let (keys, name) = (keys.join(" --key "), rand::random::<u64>());
-    Connector::start(folder, &format!("--key {keys} --database sqlite:{name}?mode=rwc {options}"))
+    Connector::named(folder, &name.to_string(), &format!("--key {keys} {options}"))
 }
 
 pub fn payment(folder: &Folder, from: &str) -> Value {
@@ -43,11 +45,11 @@ fn a_key_is_paid_once_while_wallets_are_added_and_removed() {
     let _localnet = folder.localnet(1);
     let [added, removed, one, other] = &wallets(&folder);
     let sets: [&[&str]; 3] = [&[removed, one, other], &[added, removed, one, other], &[one, other]];
-    let copies = sets.map(|keys| start(&folder, keys, ""));
+    let copies = sets.map(|keys| start(&folder, keys, GROUP));
     for (index, copy) in copies.iter().enumerate() {
         assert_eq!(copy.order("payments", &format!("WARM-{index}"), payment(&folder, one)).0, 200);
     }
-    // Each has read the debits by now, so only the ledger can decide between them.
+    // Each has read the books by now, so only the ledger can decide between them.
     let before = balance(&folder);
     for (round, rival) in copies[1..].iter().enumerate() {
         std::thread::scope(|scope| {
@@ -66,7 +68,7 @@ fn paid_by_one_wallet_and_by_two(was_alone_first: bool) -> u64 {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [common, other] = &wallets(&folder);
-    let (alone, both) = (start(&folder, &[common], ""), start(&folder, &[common, other], ""));
+    let (alone, both) = (start(&folder, &[common], ""), start(&folder, &[common, other], &format!("--group-key {common}")));
     if was_alone_first {
         assert_eq!(alone.order("payments", "FIRST", payment(&folder, common)).0, 200);
     }
@@ -88,22 +90,20 @@ fn a_key_is_paid_once_while_one_wallet_becomes_two() {
 }
 
 #[test]
-fn also_if_the_copy_with_one_wallet_has_yet_to_see_the_marker() {
+fn also_if_both_pay_it_at_once() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [common, other] = &wallets(&folder);
-    let (alone, both) = (start(&folder, &[common], ""), start(&folder, &[common, other], ""));
-    let first = alone.order("payments", "FIRST", payment(&folder, common)).1["position"].as_u64();
+    let alone = start(&folder, &[common], "");
+    assert_eq!(alone.order("payments", "FIRST", payment(&folder, common)).0, 200);
+    let both = start(&folder, &[common, other], &format!("--group-key {common}"));
     let before = balance(&folder);
-    std::thread::scope(|scope| {
-        scope.spawn(|| both.order("payments", "WARM", payment(&folder, other)));
-        eventually("both wallets have a marker", || {
-            both.call("status", None).1["next_position"].as_u64() > first.map(|it| it + 2)
-        });
-        alone.order("payments", "INV-42", payment(&folder, common));
+    let mut statuses = std::thread::scope(|scope| {
+        let first = scope.spawn(|| both.order("payments", "INV-42", payment(&folder, other)).0);
+        [alone.order("payments", "INV-42", payment(&folder, common)).0, first.join().unwrap()]
     });
-    both.order("payments", "INV-42", payment(&folder, other));
-    assert_eq!(balance(&folder) - before, 200);
+    statuses.sort_unstable();
+    assert_eq!((statuses, balance(&folder) - before), ([200, 409], 100));
 }
 
 #[test]
@@ -111,15 +111,17 @@ fn a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [common, other] = &wallets(&folder);
-    // With a given key there is no marker, so no claim is met. That spares the wait for its end.
-    let both = start(&folder, &[common, other], "--group-key 0.key");
+    let both = start(&folder, &[common, other], &format!("--group-key {common}"));
     let before = balance(&folder);
     assert_eq!(both.order("payments", "INV-42", payment(&folder, other)).0, 200);
-    start(&folder, &[common], "").order("payments", "INV-42", payment(&folder, common));
+    for options in ["", "--horizon 1d"] {
+        let copy = start(&folder, &[common], options);
+        assert_eq!(copy.order("payments", "INV-42", payment(&folder, common)).0, 409);
+    }
     assert_eq!(balance(&folder) - before, 100);
 }
 
-/// Pays Bob with no group key, which is how a payment stands once that key's claim has ended.
+/// Pays Bob outside any group.
 fn pay_unclaimed(folder: &Folder, from: &str, key: &str) {
     folder
         .run(&format!("--json send --from {from} --to {BOB} --amount 1 --reference {key}"))
@@ -127,24 +129,16 @@ fn pay_unclaimed(folder: &Folder, from: &str, key: &str) {
 }
 
 #[test]
-fn also_if_only_a_third_wallet_leads_to_that_one() {
+fn also_if_the_two_copies_have_no_wallet_in_common() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let [common, one, other] = &wallets(&folder);
-    std::thread::scope(|scope| {
-        for own in [one, other] {
-            let (copy, body) = (start(&folder, &[common, own], ""), payment(&folder, own));
-            scope.spawn(move || assert_eq!(copy.order("payments", own, body).0, 200));
-        }
-    });
-    pay_unclaimed(&folder, one, "INV-42");
-    let copy = start(&folder, &[other], "");
+    let [one, other] = &wallets(&folder);
+    assert_eq!(start(&folder, &[one], GROUP).order("payments", "INV-42", payment(&folder, one)).0, 200);
+    let copy = start(&folder, &[other], GROUP);
     assert_eq!(copy.order("payments", "INV-42", payment(&folder, other)).0, 409);
     assert_eq!(copy.call("payments?reference=INV-42", None).1["status"], "applied");
     assert_eq!(copy.order("payments", "INV-43", payment(&folder, other)).0, 200);
-    let rekeyed = start(&folder, &[other], &format!("--group-key {BOB}"));
-    assert_eq!(rekeyed.order("payments", "INV-42", payment(&folder, other)).0, 409);
-    let apart = start(&folder, &[other], &format!("--group-key {BOB} --apart"));
+    let apart = start(&folder, &[other], &format!("--group-key {BOB}"));
     assert_eq!(apart.order("payments", "INV-42", payment(&folder, other)).0, 200);
 }
 
@@ -157,9 +151,10 @@ fn also_if_that_wallet_is_added_to_another_copy_later() {
     assert_eq!(alone.order("payments", "FIRST", payment(&folder, common)).0, 200);
     let both = start(&folder, &[common, added], "--group-key 0.key");
     assert_eq!(both.order("payments", "CLAIMED", payment(&folder, added)).0, 200);
+    assert_eq!(alone.order("payments", "CLAIMED", payment(&folder, common)).0, 409);
     pay_unclaimed(&folder, added, "OLD");
-    let repeat = |key| alone.order("payments", key, payment(&folder, common)).0;
-    assert_eq!(["CLAIMED", "OLD"].map(repeat), [409; 2]);
+    assert_eq!(both.call("payments?reference=OLD", None).1["status"], "applied");
+    assert_eq!(both.order("payments", "OLD", payment(&folder, common)).0, 409);
 }
 
 #[test]
@@ -168,38 +163,27 @@ fn also_by_a_copy_whose_only_wallet_had_no_account_then() {
     let _localnet = folder.localnet(1);
     let [late] = &empty_wallets(&folder);
     let before = balance(&folder);
-    let both = start(&folder, &[ALICE, late], "--group-key 0.key");
+    let both = start(&folder, &[ALICE, late], GROUP);
     assert_eq!(both.order("payments", "INV-42", payment(&folder, ALICE)).0, 200);
     drop(both);
     crate::feed::pay(&folder, late, "200");
-    // Nothing but the claim keeps it from paying a key that it does not know, and that ends after 90 s.
-    let found =
-        start(&folder, &[late], "--group-key 0.key").call("payments?reference=INV-42", None);
+    let copy = start(&folder, &[late], GROUP);
+    assert_eq!(copy.call("payments?reference=INV-42", None).0, 200);
+    assert_eq!(copy.order("payments", "INV-42", payment(&folder, late)).0, 409);
     assert_eq!(balance(&folder) - before, 100);
-    tidewater_testkit::expect_failure("once-2", "left: 404", || assert_eq!(found.0, 200));
 }
 
 #[test]
-fn a_connector_notices_that_its_wallet_has_since_named_another_group_key() {
+fn nothing_is_paid_until_the_group_wallet_has_an_account() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    // The wallet that sorts first proposes the group key.
-    let [own @ .., late] = empty_wallets::<3>(&folder);
-    std::fs::rename(folder.path(late), folder.path("late.key")).unwrap();
-    own.iter().for_each(|it| drop(crate::feed::pay(&folder, it, "200")));
-    let copies = own.each_ref().map(|it| start(&folder, &[it, "late.key"], ""));
-    std::thread::scope(|scope| {
-        for (copy, from) in copies.iter().zip(&own) {
-            scope.spawn(|| {
-                assert_eq!(copy.order("payments", "WARM", payment(&folder, from)).0, 200)
-            });
-        }
-    });
-    crate::feed::pay(&folder, "late.key", "5");
-    assert_eq!(copies[0].order("payments", "LATE", payment(&folder, "late.key")).0, 200);
-    // This makes it read its wallets, as it would within a minute.
-    assert_eq!(copies[1].call("payments?reference=NONE", None).0, 404);
-    assert_eq!(copies[1].order("payments", "NEW", payment(&folder, &own[1])).0, 422);
+    let ([late], before) = (&empty_wallets(&folder), balance(&folder));
+    let copy = start(&folder, &[ALICE], &format!("--group-key {late}"));
+    let (status, refusal) = copy.order("payments", "INV-42", payment(&folder, ALICE));
+    assert!(status == 422 && refusal.to_string().contains("the group wallet"), "{refusal}");
+    assert_eq!(balance(&folder), before);
+    crate::feed::pay(&folder, late, "1");
+    assert_eq!(copy.order("payments", "INV-42", payment(&folder, ALICE)).1["status"], "applied");
 }
 
 #[test]
@@ -226,35 +210,47 @@ fn a_wait_does_not_shorten_a_hold() {
 fn wallets_of_two_groups_pay_together_only_with_a_given_key() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let [a, b, c, d] = &wallets(&folder);
-    let pay = |keys: [&str; 2], options, key| {
-        start(&folder, &keys, options).order("payments", key, payment(&folder, keys[1]))
-    };
-    assert_eq!([pay([a, b], "", "B").0, pay([c, d], "", "D").0], [200; 2]);
-    let (status, refusal) = pay([a, c], "", "NEW");
-    assert!(status == 422 && refusal.to_string().contains("--group-key"), "{refusal}");
-    assert_eq!(pay([a, d], "", "D").1["status"], "applied");
-    assert_eq!(pay([a, c], "--group-key 0.key", "NEW").1["status"], "applied");
+    let [one, other] = &wallets(&folder);
+    for (wallet, key) in [(one, "ONE"), (other, "OTHER")] {
+        assert_eq!(start(&folder, &[wallet], "").order("payments", key, payment(&folder, wallet)).0, 200);
+    }
+    let errors = refusal(&folder, &format!("--key {one} --key {other}"), &[]);
+    assert!(errors.contains("--group-key") && errors.contains("--keys-per-wallet"), "{errors}");
+    let both = start(&folder, &[one, other], GROUP);
+    let pay = |key| both.order("payments", key, payment(&folder, one)).0;
+    assert_eq!(["ONE", "OTHER", "NEW"].map(pay), [200, 409, 200]);
 }
 
 #[test]
-fn a_key_that_another_connector_of_the_group_has_claimed_is_a_conflict() {
+fn with_keys_per_wallet_each_wallet_pays_a_key_once() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let [common, one, other] = &wallets(&folder);
-    let pay = |own| {
-        start(&folder, &[common, own], "").order("payments", "INV-1", payment(&folder, own)).0
-    };
-    assert_eq!([pay(one), pay(other)], [200, 409]);
+    let (wallets @ [one, other], before) = (&wallets(&folder), balance(&folder));
+    let copy = start(&folder, &[one, other], "--keys-per-wallet");
+    for from in wallets.iter().chain(wallets) {
+        let paid = copy.order("payments", "KEY", payment(&folder, from));
+        let path = format!("payments?reference=KEY&from={}", folder.wallet(from).id());
+        assert_eq!(copy.call(&path, None), paid);
+    }
+    assert_eq!(copy.call("payments?reference=KEY", None).0, 422);
+    assert_eq!(balance(&folder) - before, 200);
 }
 
 #[test]
-fn another_wallets_payment_in_a_shared_database_is_not_called_ours() {
+fn a_database_keeps_its_group_wallet_while_wallets_come_and_go() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let [ours, theirs] = [BOB, ALICE].map(|it| Connector::start(&folder, &format!("--key {it}")));
-    assert_eq!(theirs.order("payments", "INV-1", payment(&folder, ALICE)).0, 200);
-    assert_eq!(ours.call("payments?reference=INV-1", None).1["status"], "conflict");
+    let [first, added] = &wallets(&folder);
+    let pay = |options: &str, key, from| {
+        Connector::start(&folder, options).order("payments", key, payment(&folder, from)).0
+    };
+    assert_eq!(pay(&format!("--key {first}"), "FIRST", first), 200);
+    assert_eq!(pay(&format!("--key {added} --key {first}"), "ADDED", added), 200);
+    assert_eq!(pay(&format!("--key {first}"), "ADDED", first), 409);
+    // Another wallet's connector on this database would not share its keys.
+    let errors = refusal(&folder, &format!("--key {added}"), &[]);
+    assert!(errors.contains(&folder.wallet(first).id().to_string()), "{errors}");
+    assert_eq!(pay(&format!("--key {added} --group-key {first}"), "FIRST", added), 409);
 }
 
 #[test]
@@ -296,7 +292,7 @@ fn no_row_expires_while_it_waits_for_a_slow_signer() {
     let rows = (0..16).map(|it| format!("{},1,ROW-{it}\n", folder.wallet(BOB).id()));
     folder.write("pay.csv", "to,amount,reference\n".to_owned() + &String::from_iter(rows));
     assert_eq!(
-        folder.run("--json pay-file pay.csv --from slow.key --results out.csv").json(0)["applied"],
+        folder.run("--json pay-file pay.csv --from slow.key --results out.csv --run A --count 16 --total 16").json(0)["applied"],
         16
     );
 }
@@ -312,19 +308,17 @@ fn a_signer_that_has_hung_is_asked_for_the_next_order() {
 }
 
 #[test]
-fn a_copy_with_one_wallet_pays_nothing_if_it_cannot_use_its_marker() {
+fn a_group_outlasts_the_replacement_of_all_its_wallets_keys() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let both = start(&folder, &[ALICE, BOB], "");
-    assert_eq!(both.order("payments", "FIRST", payment(&folder, ALICE)).0, 200);
+    let both = start(&folder, &[ALICE, BOB], &format!("--group-key {ALICE}"));
+    assert_eq!(both.order("payments", "FIRST", payment(&folder, BOB)).0, 200);
     folder.run(&format!("--json wallet new new.key --for {}", folder.wallet(ALICE).id())).json(0);
     folder.run(&format!("--json wallet policy --key {ALICE} --keys new.key --threshold 1")).json(0);
-    let (status, refusal) =
-        start(&folder, &["new.key"], "").order("payments", "NEW", payment(&folder, ALICE));
-    assert!(status == 422 && refusal.to_string().contains("--group-key"), "{refusal}");
-    assert!(
-        crate::feed::refusal(&folder, "--key new.key --horizon 1d", &[]).contains("--group-key")
-    );
+    assert_eq!(both.order("payments", "NEW", payment(&folder, BOB)).0, 422);
+    let copy = start(&folder, &["new.key"], "");
+    let pay = |key| copy.order("payments", key, payment(&folder, ALICE)).0;
+    assert_eq!(["FIRST", "NEW"].map(pay), [409, 200]);
 }
 
 #[test]
@@ -348,17 +342,16 @@ fn a_rejection_that_a_copy_has_only_looked_up_outlasts_a_loss() {
 }
 
 #[test]
-fn markers_that_a_loss_has_undone_are_made_again() {
+fn a_group_goes_on_after_a_loss() {
     let folder = Folder::new();
     let (localnet, go_back) = crate::feed::network_that_can_go_back(&folder);
     let options = format!("--group-key {BOB}");
     let both = start(&folder, &[ALICE, BOB], &options);
     assert_eq!(both.order("payments", "LOST", payment(&folder, ALICE)).0, 200);
     let _localnet = go_back(localnet);
-    // Another copy makes as many links as were lost.
+    // Another copy makes as many entries as were lost.
     let other = start(&folder, &[ALICE, "localnet/wallets/carol.key"], &options);
     assert_eq!(other.order("payments", "OTHER", payment(&folder, ALICE)).0, 200);
-    // This makes it read its wallets, as it would within a minute.
     eventually("it has noticed", || both.call("payments?reference=NONE", None).0 == 404);
     assert_eq!(both.order("payments", "NEW", payment(&folder, ALICE)).0, 200);
     let found = start(&folder, &[BOB], &options).call("payments?reference=NEW", None).1;
@@ -400,17 +393,17 @@ fn pay_plainly(folder: &Folder, from: &str, to: &str, key: &str) -> TransferId {
 fn nor_one_that_no_outbox_has_made() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    pay_plainly(&folder, ALICE, BOB, "KEY");
+    let paid = pay_plainly(&folder, ALICE, BOB, "KEY");
     folder
         .run(&format!("--json send --from {BOB} --to {BOB} --amount 9000000 --reference KEY"))
         .json(3);
-    let found = start(&folder, &[ALICE, BOB], "").call("payments?reference=KEY", None).1;
-    assert_eq!(found["status"], "conflict");
+    let found = start(&folder, &[ALICE, BOB], GROUP).call("payments?reference=KEY", None).1;
+    assert_eq!((&found["status"], &found["id"]), (&json!("applied"), &json!(paid)));
 }
 
 #[test]
 fn beside_such_a_payment_an_order_is_answered_by_its_contents() {
-    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let folder = Folder::new();
     let _localnet = folder.localnet(1);
     // All that it has is its reserve.
     let [poor] = &empty_wallets(&folder);
@@ -421,27 +414,26 @@ fn beside_such_a_payment_an_order_is_answered_by_its_contents() {
         folder.run(&send).json(3);
     }
     pay_plainly(&folder, ALICE, "localnet/wallets/carol.key", "TWO");
-    let options = format!("--key {ALICE} --key {poor} --group-key {BOB} --database");
-    let copy_on = |database: &str| Connector::start(&folder, &format!("{options} {database}"));
+    let copy = || start(&folder, &[ALICE, poor], &format!("--group-key {BOB}"));
     let find = |copy: &Connector, key| copy.call(&format!("payments?reference={key}"), None).1;
-    let early = [&*postgres.url, "sqlite:early?mode=rwc"].map(copy_on);
-    early.iter().for_each(|it| assert_eq!(find(it, "AFTER")["status"], "rejected"));
+    let early = copy();
+    assert_eq!(find(&early, "AFTER")["status"], "rejected");
     pay_plainly(&folder, ALICE, BOB, "TWO");
     paid.push(("AFTER", pay_plainly(&folder, ALICE, BOB, "AFTER")));
     pay_plainly(&folder, ALICE, "localnet/wallets/carol.key", "FEE");
     let before = balance(&folder);
-    for copy in early.into_iter().chain([copy_on("sqlite:late?mode=rwc")]) {
+    for copy in [early, copy()] {
         for &(key, id) in &paid {
             let found = find(&copy, key);
-            assert_eq!((&found["status"], &found["id"]), (&json!("conflict"), &json!(id)));
+            assert_eq!((&found["status"], &found["id"]), (&json!("applied"), &json!(id)));
             let repeat = copy.order("payments", key, payment(&folder, ALICE)).1;
             assert_eq!((&repeat["status"], &repeat["id"]), (&json!("applied"), &json!(id)));
             assert_eq!(copy.order("payments", key, payment(&folder, poor)).0, 409);
         }
-        assert_eq!(copy.order("payments", "TWO", payment(&folder, poor)).0, 409);
-        for key in ["FEE", "ALONE"] {
-            assert_eq!(copy.order("payments", key, payment(&folder, poor)).1["status"], "rejected");
+        for key in ["TWO", "FEE"] {
+            assert_eq!(copy.order("payments", key, payment(&folder, poor)).0, 409);
         }
+        assert_eq!(copy.order("payments", "ALONE", payment(&folder, poor)).1["status"], "rejected");
         assert_eq!(find(&copy, "ALONE")["status"], "rejected");
     }
     assert_eq!(balance(&folder), before);
@@ -457,22 +449,20 @@ fn send_too_notices_such_a_payment_after_its_rejection() {
     folder.run(&send).json(3);
     crate::feed::pay(&folder, poor, "5");
     pay_plainly(&folder, poor, BOB, "KEY");
-    let code = folder.run(&send).code;
-    tidewater_testkit::expect_failure("payback-3", "it is rejected", || {
-        assert!(code != 3, "it is rejected")
-    });
+    folder.run(&send).json(0);
 }
 
 #[test]
-fn a_failed_signer_stops_no_other_wallet_before_they_are_linked() {
+fn a_failed_signer_stops_no_other_wallet() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [other] = &wallets(&folder);
     outside_key(&folder, "test -e down && exit 1");
-    let copy = start(&folder, &["slow.key", other], &format!("--group-key {BOB}"));
+    let start = || start(&folder, &["slow.key", other], &format!("--group-key {BOB}"));
+    let running = start();
     folder.write("down", "");
-    let (status, answer) = copy.order("payments", "KEY", payment(&folder, other));
-    tidewater_testkit::expect_failure("repay-4", "the signer of the key", || {
-        assert!(status == 200, "it answers {status}: {answer}")
-    });
+    for (key, copy) in [("RUNNING", running), ("STARTING", start())] {
+        assert_eq!(copy.order("payments", key, payment(&folder, ALICE)).0, 503);
+        assert_eq!(copy.order("payments", key, payment(&folder, other)).1["status"], "applied");
+    }
 }

@@ -22,7 +22,7 @@ fn nothing_is_paid_after_a_422() {
     let credit = folder.run(&format!("send --from {ALICE} --to new.key --amount 9 --validator 2"));
     signal("CONT", paused);
     assert_eq!((status, credit.code), (422, 0));
-    assert_eq!(connector.call("payments?reference=INV-1", None).1["status"], "expired");
+    assert_eq!(connector.call("payments?reference=INV-1", None).0, 404);
     assert_eq!(balance(&folder), before);
 }
 
@@ -31,7 +31,7 @@ fn a_request_that_is_corrected_after_a_422_is_paid() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     folder.run("--json wallet new new.key").json(0);
-    let connector = Connector::start(&folder, &format!("--key new.key --key {ALICE}"));
+    let connector = Connector::start(&folder, &format!("--key new.key --key {ALICE} --group-key {ALICE}"));
     let answers =
         ["new.key", ALICE].map(|it| connector.order("payments", "A", payment(&folder, it)).0);
     assert_eq!(answers, [422, 200]);
@@ -44,16 +44,13 @@ fn a_rejected_key_stays_rejected_without_the_database() {
     folder.run("--json wallet new new.key").json(0);
     let payee = folder.wallet("new.key").id();
     for name in ["lost", "new"] {
-        let connector = Connector::start(
-            &folder,
-            &format!("--key {ALICE} --database sqlite:{name}.db?mode=rwc"),
-        );
+        let connector = Connector::named(&folder, name, &format!("--key {ALICE}"));
         let cent = json!({ "to": payee, "amount": "0.01", "currency": "USD" });
         assert_eq!(connector.order("payments", "KEY", cent).1["reason"], "below_reserve");
         pay(
             &folder,
             &format!("to,amount,reference\n{payee},0.01,ROW"),
-            &format!("--outbox {name}"),
+            &format!("--outbox {name} --run A --count 1 --total 0.01"),
         )
         .json(3);
         folder.run(&format!("--json send --from {ALICE} --to new.key --amount 5")).json(0);
@@ -70,7 +67,7 @@ fn a_payment_that_the_ledger_has_lost_is_paid_anew() {
     let connector = Connector::start(&folder, &format!("--key {carol}"));
     let pay_both = || {
         let by_key = connector.order("payments", "KEY", payment(&folder, carol)).1;
-        let by_file = pay(&folder, "to,amount,reference\n@,2,ROW", "");
+        let by_file = pay(&folder, "to,amount,reference\n@,2,ROW", "--run A --count 1 --total 2");
         by_key["status"] == "applied" && by_file.code == 0
     };
     assert!(pay_both() && pay_both());
@@ -101,6 +98,24 @@ fn a_veto_is_no_payment_and_another_life_is_another_hold() {
             .0
     };
     assert_eq!(["5m", "5m", "15m"].map(hold), [200, 200, 409]);
+}
+
+#[test]
+fn a_cancellation_tells_whichever_came_first() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let options = format!("--key {ALICE} --key {BOB} --group-key localnet/wallets/carol.key");
+    let [one, other] = ["one", "other"].map(|it| Connector::named(&folder, it, &options));
+    let cancel = |copy: &Connector, key| copy.order("payments/cancel", key, json!({}));
+    let paid = one.order("payments", "PAID", payment(&folder, ALICE));
+    assert_eq!((cancel(&other, "PAID"), &paid.1["status"]), (paid.clone(), &json!("applied")));
+    let cancelled = cancel(&one, "UNPAID");
+    assert_eq!(cancelled.1["status"], "cancelled");
+    assert_eq!(cancel(&other, "UNPAID"), cancelled);
+    assert_eq!(other.call("payments?reference=UNPAID", None), cancelled);
+    for from in [ALICE, BOB] {
+        assert_eq!(other.order("payments", "UNPAID", payment(&folder, from)).0, 409);
+    }
 }
 
 #[test]

@@ -16,6 +16,8 @@ use crate::postgres::Postgres;
 use crate::upgrade::{take_turn, unpack};
 
 const CAROL: &str = "localnet/wallets/carol.key";
+/// It signs the notes of calls that watch wallets, and is not watched itself.
+pub const NOTARY: &str = "--group-key localnet/wallets/provider.key";
 
 /// A webhook that keeps each movement under its name.
 struct Receiver {
@@ -68,6 +70,26 @@ fn watch(folder: &Folder, connector: &Connector, wallet: &str) {
     assert_eq!(connector.call("watched", Some(body)).0, 200);
 }
 
+/// The option that watches these wallets without a call, and so takes no position in the log.
+pub fn watching(folder: &Folder, wallets: &[&str]) -> String {
+    let name = format!("{}.txt", rand::random::<u64>());
+    let lines = wallets.iter().map(|it| format!("{}\r\n", folder.wallet(it).id()));
+    folder.write(&name, "\u{feff}".to_owned() + &String::from_iter(lines) + "\n");
+    format!("--watch {name}")
+}
+
+fn watching_bob(folder: &Folder, options: &str) -> Connector {
+    Connector::start(folder, &format!("{} {options}", watching(folder, &[BOB])))
+}
+
+/// Starts on a database of b1e7e849, and says that no loss was accepted under that.
+pub fn upgraded(folder: &Folder, options: &str) -> Connector {
+    let connector = Connector::start(folder, options);
+    let body = json!({ "wallets": [], "acknowledge": 0 });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+    connector
+}
+
 #[track_caller]
 fn wait_for(connector: &Connector, amounts: &[&str]) {
     eventually("the feed has every credit", || {
@@ -76,7 +98,7 @@ fn wait_for(connector: &Connector, amounts: &[&str]) {
     });
 }
 
-fn shell(folder: &Folder, command: &str) {
+pub fn shell(folder: &Folder, command: &str) {
     assert!(
         Command::new("sh")
             .args(["-ec", command])
@@ -129,9 +151,8 @@ fn a_feed_stops_where_the_log_has_gone_back_and_then_files_every_new_credit() {
     let (localnet, go_back) = network_that_can_go_back(&folder);
     let receivers = [0, 1].map(|_| Receiver::taking(usize::MAX));
     let options = [(0, postgres.url.as_str()), (1, "sqlite:stopped?mode=rwc")]
-        .map(|(index, url)| format!("--from 1 --database {url} {}", receivers[index].options));
-    let [running, stopped] = options.each_ref().map(|it| Connector::start(&folder, it));
-    [&running, &stopped].into_iter().for_each(|it| watch(&folder, it, BOB));
+        .map(|(index, url)| format!("--from 1 {NOTARY} --database {url} {}", receivers[index].options));
+    let [running, stopped] = options.each_ref().map(|it| watching_bob(&folder, it));
     pay(&folder, BOB, "1");
     pay(&folder, BOB, "2");
     receivers.iter().for_each(|it| it.wait_for(&["1.00", "2.00"]));
@@ -165,8 +186,7 @@ fn a_feed_stops_where_the_log_has_gone_back_and_then_files_every_new_credit() {
 fn so_does_one_whose_handover_was_lost() {
     let folder = Folder::new();
     let (localnet, go_back) = network_that_can_go_back(&folder);
-    let connector = Connector::start(&folder, "--from 1 --handovers connector.json");
-    watch(&folder, &connector, BOB);
+    let connector = watching_bob(&folder, "--from 1 --handovers connector.json");
     let hand_over = |name: &str| {
         crate::withdrawals::amend(&folder, name, "--set max_deadline_ahead_ms=50000");
         assert_eq!(folder.run(&format!("governance wait {name}")).code, 0);
@@ -184,7 +204,7 @@ fn so_does_one_whose_handover_was_lost() {
 fn so_does_one_whose_database_was_lost_too() {
     let folder = Folder::new();
     let (localnet, go_back) = network_that_can_go_back(&folder);
-    let connector = Connector::start(&folder, "");
+    let connector = Connector::start(&folder, NOTARY);
     pay(&folder, BOB, "1");
     eventually("it has caught up", || connector.call("status", None).1["next_position"] == 2);
     watch(&folder, &connector, CAROL);
@@ -201,15 +221,16 @@ fn so_does_one_whose_database_was_lost_too() {
     wait_for(&Connector::start(&folder, ""), &["2.00", "3.00"]);
 }
 
+const NEW: &str = "--database sqlite:new?mode=rwc";
+
 /// Leaves a database of b1e7e849 at position 2. It has Bob's first 25.00, has then read 1.00 for this
 /// wallet, and has only then begun to watch Carol.
 fn make_an_old_database(folder: &Folder, payee: &str) {
-    let connector = Connector::start(folder, "--database sqlite:new?mode=rwc");
-    connector.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 })));
+    let connector = watching_bob(folder, NEW);
     pay(folder, payee, "1");
     eventually("it has caught up", || connector.call("status", None).1["next_position"] == 2);
-    watch(folder, &connector, CAROL);
     drop(connector);
+    drop(Connector::start(folder, &format!("{NEW} {}", watching(folder, &[CAROL]))));
     copy_to_an_old_database(folder, "");
 }
 
@@ -228,23 +249,20 @@ fn copy_to_an_old_database(folder: &Folder, statements: &str) {
 }
 
 /// That payment of 1.00 is undone, and `payee` gets 2.00 and 3.00.
-fn after_a_loss_without_bookmarks(
-    folder: &Folder,
-    undone_payee: &str,
-    payee: &str,
-) -> (Localnet, Connector) {
+fn after_a_loss_without_bookmarks(folder: &Folder, undone_payee: &str, payee: &str) -> Localnet {
     let (localnet, go_back) = network_that_can_go_back(folder);
     make_an_old_database(folder, undone_payee);
     let localnet = go_back(localnet);
     pay(folder, payee, "2");
     pay(folder, payee, "3");
-    (localnet, Connector::start(folder, ""))
+    localnet
 }
 
 #[test]
 fn a_database_without_bookmarks_stops_at_a_movement_that_was_undone() {
     let folder = Folder::new();
-    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, BOB, BOB);
+    let _localnet = after_a_loss_without_bookmarks(&folder, BOB, BOB);
+    let connector = upgraded(&folder, "");
     assert_eq!(rewind(&folder, &connector), 1);
     wait_for(&connector, &["25.00", "2.00", "3.00"]);
 }
@@ -252,27 +270,27 @@ fn a_database_without_bookmarks_stops_at_a_movement_that_was_undone() {
 #[test]
 fn a_database_without_bookmarks_reads_again_what_it_cannot_vouch_for() {
     let folder = Folder::new();
-    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, CAROL, BOB);
-    wait_for(&connector, &["25.00", "2.00", "3.00"]);
+    let _localnet = after_a_loss_without_bookmarks(&folder, CAROL, BOB);
+    wait_for(&upgraded(&folder, ""), &["25.00", "2.00", "3.00"]);
 }
 
 /// b1e7e849 has gone on filing after a loss, which has left this damage at position 1.
 fn after_a_loss_that_was_filed_through(damage: &str) {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let old = Connector::start(&folder, "--database sqlite:new?mode=rwc");
-    old.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 })));
+    let old = watching_bob(&folder, NEW);
     for (to, amount) in [(BOB, "1"), (CAROL, "9"), (BOB, "2")] {
         pay(&folder, to, amount);
     }
     wait_for(&old, &["25.00", "1.00", "2.00"]);
-    watch(&folder, &old, CAROL);
+    drop(old);
+    let old = Connector::start(&folder, &format!("{NEW} {}", watching(&folder, &[CAROL])));
     pay(&folder, CAROL, "3");
     let credits = ["25.00", "1.00", "2.00", "3.00"];
     wait_for(&old, &credits);
     drop(old);
     copy_to_an_old_database(&folder, &format!("{damage} WHERE number = 18"));
-    let connector = Connector::start(&folder, "");
+    let connector = upgraded(&folder, "");
     assert_eq!(rewind(&folder, &connector), 1);
     wait_for(&connector, &credits);
 }
@@ -290,12 +308,19 @@ fn and_one_that_is_void() {
 #[test]
 fn also_for_a_wallet_that_has_no_movement_yet() {
     let folder = Folder::new();
-    let (_localnet, connector) = after_a_loss_without_bookmarks(&folder, CAROL, CAROL);
-    eventually("it has caught up", || connector.call("status", None).1["next_position"] == 3);
-    let credits = amounts_of(&connector.movements(""));
-    tidewater_testkit::expect_failure("reading-2", "a credit is missing", || {
-        assert_eq!(credits, ["25.00", "2.00", "3.00"], "a credit is missing");
-    });
+    let _localnet = after_a_loss_without_bookmarks(&folder, CAROL, CAROL);
+    let (connector, carol) = (Connector::start(&folder, NOTARY), folder.wallet(CAROL).id());
+    for path in ["status", "movements"] {
+        let (status, refusal) = connector.call(path, None);
+        assert!(status == 503 && refusal.to_string().contains("watched/unproven"), "{refusal}");
+    }
+    let unproven = json!([{ "wallet": carol, "complete_from": 2 }]);
+    assert_eq!(connector.call("watched/unproven", None).1, unproven);
+    // Only a `from` says what the bank needs.
+    watch(&folder, &connector, CAROL);
+    assert_eq!(connector.call("movements", None).0, 503);
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": [carol], "from": 1 }))).0, 200);
+    wait_for(&connector, &["25.00", "2.00", "3.00"]);
 }
 
 #[test]
@@ -304,25 +329,24 @@ fn an_upgrade_files_nothing_from_before_a_wallet_was_watched() {
     let _localnet = folder.localnet(1);
     make_an_old_database(&folder, CAROL);
     pay(&folder, CAROL, "2");
-    wait_for(&Connector::start(&folder, ""), &["25.00", "2.00"]);
+    wait_for(&upgraded(&folder, ""), &["25.00", "2.00"]);
 }
 
-/// Carol is watched after the backup, and is paid 1.00 before the restore and 2.00 after it.
+/// Carol is watched after the backup, from position 1. She is paid 1.00 before the restore, at position 2,
+/// and 2.00 after it.
 fn restored(folder: &Folder, files: &str, options: &str) -> Connector {
-    let start = || Connector::start(folder, &format!("--from 1 {options}"));
-    watch(folder, &start(), BOB);
+    let start = || watching_bob(folder, &format!("--from 1 {NOTARY} {options}"));
+    drop(start());
     shell(folder, &format!("tar --ignore-failed-read -cf backup {files}"));
     let connector = start();
     watch(folder, &connector, CAROL);
     pay(folder, CAROL, "1");
     wait_for(&connector, &["1.00"]);
     drop(connector);
-    shell(folder, &format!("rm -f {files}; tar -xf backup"));
+    shell(folder, &format!("rm -rf {files}; tar -xf backup"));
     pay(folder, CAROL, "2");
     pay(folder, BOB, "3");
-    let connector = start();
-    eventually("it has caught up", || connector.call("status", None).1["next_position"] == 4);
-    connector
+    start()
 }
 
 #[test]
@@ -331,8 +355,8 @@ fn a_database_that_is_restored_or_lost_gets_its_watched_wallets_back() {
     let _localnet = folder.localnet(1);
     let credits = ["1.00", "2.00", "3.00"];
     let connector = restored(&folder, "connector.db*", "");
-    assert_eq!(amounts_of(&connector.movements("")), credits);
-    assert_eq!(amounts_of(&connector.movements("after=18")), credits[1..]);
+    wait_for(&connector, &credits);
+    assert_eq!(amounts_of(&connector.movements("after=34")), credits[1..]);
     drop(connector);
     shell(&folder, "rm connector.db*");
     wait_for(&Connector::start(&folder, ""), &credits);
@@ -348,7 +372,7 @@ fn a_database_that_is_restored_or_lost_gets_its_watched_wallets_back() {
 #[test]
 fn also_one_that_was_watched_from_before_the_feeds_beginning() {
     let folder = Folder::new();
-    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, "--from 1"));
+    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, &format!("--from 1 {NOTARY}")));
     let body = json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
     drop(connector);
@@ -356,45 +380,105 @@ fn also_one_that_was_watched_from_before_the_feeds_beginning() {
     wait_for(&Connector::start(&folder, "--from 1"), &["25.00"]);
 }
 
-const WHOLE_MACHINE: &str = "connector.db* localnet/watched-*";
+const WHOLE_MACHINE: &str = "connector.db* localnet/watched-* localnet/outbox";
 
-#[test]
-fn so_does_one_whose_whole_machine_is_restored() {
-    let folder = Folder::new();
-    let _localnet = folder.localnet(1);
-    let credits = amounts_of(&restored(&folder, WHOLE_MACHINE, "").movements(""));
-    tidewater_testkit::expect_failure("known-6", "credits are missing", || {
-        assert_eq!(credits, ["1.00", "2.00", "3.00"], "credits are missing");
-    });
+/// Waits until the feed has stopped for a lost call, and checks the position that it names.
+#[track_caller]
+fn wait_for_a_lost_call(connector: &Connector, from: u64) {
+    eventually("it has stopped", || advice(connector).is_some());
+    assert_eq!(advice(connector).unwrap(), format!("\"from\": {from}"));
+    assert_eq!(connector.call("movements", None).0, 503);
 }
 
 #[test]
-fn a_wallet_that_is_watched_from_an_earlier_position_gets_what_it_has_missed() {
+fn a_feed_whose_whole_machine_is_restored_stops_and_misses_nothing() {
     let (folder, receiver) = (Folder::new(), Receiver::taking(usize::MAX));
     let _localnet = folder.localnet(1);
     let connector = restored(&folder, WHOLE_MACHINE, &receiver.options);
-    // That was the `next` after Carol's first credit.
-    let (status, refusal) = connector.call("movements?after=18", None);
-    assert!(status == 409 && refusal.to_string().contains("watch all your wallets"), "{refusal}");
-    let body =
-        json!({ "wallets": [folder.wallet(BOB).id(), folder.wallet(CAROL).id()], "from": 1 });
+    wait_for_a_lost_call(&connector, 1);
+    let [bob, carol] = [BOB, CAROL].map(|it| folder.wallet(it).id());
+    // A program that knows nothing of the restore goes on making such calls.
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": [bob], "from": 1 }))).0, 200);
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 503);
+    wait_for_a_lost_call(&connector, 1);
+
+    let body = json!({ "wallets": [bob, carol], "from": 1, "acknowledge": 1 });
     assert_eq!(
         connector.call("watched", Some(body)),
         (200, json!({ "next_position": 1, "after": 16 }))
     );
     wait_for(&connector, &["1.00", "2.00", "3.00"]);
     receiver.wait_for(&["1.00", "2.00", "3.00"]);
-    assert_eq!(amounts_of(&connector.movements("after=18")), ["2.00", "3.00"]);
+    // That was the `next` after Carol's first credit.
+    assert_eq!(amounts_of(&connector.movements("after=34")), ["2.00", "3.00"]);
+}
+
+#[test]
+fn so_does_one_that_has_gone_back_to_before_its_first_start() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let start = || Connector::start(&folder, &format!("--from 1 {NOTARY}"));
+    let (connector, [bob, carol]) = (start(), [BOB, CAROL].map(|it| folder.wallet(it).id()));
+    watch(&folder, &connector, CAROL);
+    watch(&folder, &connector, ALICE);
+    connector.call("watched", Some(json!({ "wallets": [bob], "from": 0 })));
+    pay(&folder, CAROL, "1");
+    drop(connector);
+    shell(&folder, &format!("rm -r {WHOLE_MACHINE}"));
+    let connector = start();
+    // One acknowledgement covers the later calls too, unless one has reached further back.
+    for from in [1, 0] {
+        wait_for_a_lost_call(&connector, from);
+        let body = json!({ "wallets": [bob, carol], "from": from, "acknowledge": from });
+        assert_eq!(connector.call("watched", Some(body)).0, 200);
+    }
+    wait_for(&connector, &["25.00", "1.00"]);
+}
+
+#[test]
+fn no_feed_stops_for_the_calls_of_another_in_the_same_place() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    drop(watching_bob(&folder, &format!("--from 1 {NOTARY}")));
+    let first = Connector::start(&folder, &format!("--from 1 {NOTARY}"));
+    pay(&folder, BOB, "1");
+    wait_for(&first, &["1.00"]);
+    drop(first);
+    shell(&folder, "mkdir first; mv connector.db* localnet/watched-* first");
+    // Each later call is newer than the first one's secret, by whatever its estimate of the time was off.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    watch(&folder, &Connector::start(&folder, &format!("--from 1 {NOTARY}")), CAROL);
+    shell(&folder, "rm connector.db* localnet/watched-*; mv first/watched-* localnet; mv first/* .");
+    pay(&folder, BOB, "2");
+    wait_for(&Connector::start(&folder, NOTARY), &["1.00", "2.00"]);
+}
+
+#[test]
+fn its_own_wallets_are_always_watched_and_a_call_needs_a_key_with_an_account() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    wait_for(&Connector::start(&folder, &format!("--key {BOB}")), &["25.00"]);
+    folder.run("--json wallet new new.key").json(0);
+    for (index, options) in ["", "--key new.key"].into_iter().enumerate() {
+        let connector =
+            Connector::start(&folder, &format!("{options} --database sqlite:{index}?mode=rwc"));
+        let body = json!({ "wallets": [folder.wallet(BOB).id()] });
+        let (status, refusal) = connector.call("watched", Some(body));
+        assert!(status == 422 && refusal.to_string().contains("account"), "{refusal}");
+    }
+    folder.write("list", format!("{}\n\nBob", folder.wallet(BOB).id()));
+    assert!(refusal(&folder, "--watch list", &[]).contains("line 3 is no address"));
 }
 
 #[test]
 fn readers_are_told_if_a_wallet_is_put_back_after_they_have_passed_its_credit() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let start = |copy| Connector::start(&folder, &format!("--from 1 --handovers {copy}/handovers"));
-    watch(&folder, &start("late"), BOB);
+    let options = |copy| format!("--from 1 --handovers {copy}/handovers");
+    let start = |copy| Connector::start(&folder, &options(copy));
+    drop(watching_bob(&folder, &options("late")));
     shell(&folder, "tar -cf backup connector.db*");
-    watch(&folder, &start("late"), CAROL);
+    drop(Connector::start(&folder, &(options("late") + " " + &watching(&folder, &[CAROL]))));
     shell(&folder, "rm connector.db*; tar -xf backup");
     let ignorant = start("ignorant");
     pay(&folder, CAROL, "1");
@@ -414,11 +498,7 @@ fn readers_are_told_if_a_wallet_is_put_back_after_they_have_passed_its_credit() 
 fn nothing_is_filed_or_served_while_a_restore_fills_the_movements() {
     let (folder, postgres, receiver) = (Folder::new(), Postgres::start(), Receiver::taking(0));
     let _localnet = folder.localnet(1);
-    let connector = Connector::start(
-        &folder,
-        &format!("--from 1 --database {} {}", postgres.url, receiver.options),
-    );
-    watch(&folder, &connector, BOB);
+    let connector = watching_bob(&folder, &format!("--from 1 --database {} {}", postgres.url, receiver.options));
     pay(&folder, BOB, "1");
     wait_for(&connector, &["1.00"]);
     postgres.ask("CREATE TABLE backup AS TABLE movements; TRUNCATE movements; ALTER TABLE movements DROP CONSTRAINT movements_pkey");
@@ -435,8 +515,7 @@ fn nothing_is_filed_or_served_while_a_restore_fills_the_movements() {
 fn a_database_that_goes_back_on_a_quiet_ledger_is_filled_again() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
     let _localnet = folder.localnet(1);
-    let connector = Connector::start(&folder, &format!("--from 1 --database {}", postgres.url));
-    watch(&folder, &connector, BOB);
+    let connector = watching_bob(&folder, &format!("--from 1 --database {}", postgres.url));
     let restore = postgres.back_up();
     pay(&folder, BOB, "1");
     wait_for(&connector, &["1.00"]);
@@ -450,7 +529,7 @@ fn each_webhook_of_a_shared_database_gets_every_credit() {
     let _localnet = folder.localnet(1);
     let [up, down] = [usize::MAX, 0].map(Receiver::taking);
     let connectors = [&up, &down].map(|it| {
-        Connector::start(&folder, &format!("--from 1 --database {} {}", postgres.url, it.options))
+        Connector::start(&folder, &format!("--from 1 {NOTARY} --database {} {}", postgres.url, it.options))
     });
     watch(&folder, &connectors[0], BOB);
     pay(&folder, BOB, "1");
@@ -465,8 +544,7 @@ fn each_webhook_of_a_shared_database_gets_every_credit() {
 fn a_page_shrinks_until_the_receiver_takes_it() {
     let (folder, receiver) = (Folder::new(), Receiver::taking(0));
     let _localnet = folder.localnet(1);
-    let connector = Connector::start(&folder, &format!("--from 1 {}", receiver.options));
-    watch(&folder, &connector, BOB);
+    let connector = watching_bob(&folder, &format!("--from 1 {}", receiver.options));
     let memo = format!("--memo {}", "a".repeat(4000));
     (0..3).for_each(|_| drop(pay(&folder, BOB, &format!("1 {memo}"))));
     // Both credits of this settlement lie in one row.
@@ -492,9 +570,8 @@ fn a_page_shrinks_until_the_receiver_takes_it() {
 fn among_several_payees_only_the_one_that_the_memo_names_has_the_customer() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let connector = Connector::start(&folder, "--from 1");
     let middle = "localnet/wallets/provider.key";
-    [middle, CAROL].into_iter().for_each(|it| watch(&folder, &connector, it));
+    let connector = Connector::start(&folder, &format!("--from 1 {}", watching(&folder, &[middle, CAROL])));
     // Alice pays 9 USD to the wallet in the middle. Then: who pays Carol what, and who the payee is.
     for (payer, amounts, payee) in [
         (middle, &["2 MXN"][..], CAROL),
@@ -534,8 +611,8 @@ fn among_several_payees_only_the_one_that_the_memo_names_has_the_customer() {
 #[test]
 fn a_holds_own_terms_say_whose_customer_its_settlement_pays() {
     let folder = Folder::new();
-    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, "--from 1"));
-    watch(&folder, &connector, CAROL);
+    let _localnet = folder.localnet(1);
+    let connector = Connector::start(&folder, &format!("--from 1 {}", watching(&folder, &[CAROL])));
     let (alice, [bob, carol]) =
         (folder.wallet(ALICE), [BOB, CAROL].map(|it| folder.wallet(it).id()));
     Runtime::new().unwrap().block_on(async {
@@ -569,7 +646,7 @@ fn a_backup_from_before_the_upgrade_is_migrated_under_a_running_connector() {
         (include_str!("../../../connector/src/schema/1.sql"), folder.genesis().network());
     postgres.ask(&format!("; {tables} INSERT INTO feed VALUES (1, '{network}', 1)"));
     let restore = postgres.back_up();
-    let connector = Connector::start(&folder, &format!("--database {}", postgres.url));
+    let connector = Connector::start(&folder, &format!("{NOTARY} --database {}", postgres.url));
     restore("--exit-on-error");
     eventually("it is migrated again", || !postgres.ask("SELECT steps FROM feed").is_empty());
     watch(&folder, &connector, BOB);
@@ -586,13 +663,13 @@ fn a_migration_does_not_read_all_movements_for_each_idle_wallet() {
         (Postgres::start(), concat!(env!("CARGO_MANIFEST_DIR"), "/../connector/src/schema"));
     let step = |name| std::fs::read_to_string(format!("{steps}/{name}.sql")).unwrap();
     postgres.ask(&format!(
-        "; {} {} INSERT INTO feed VALUES (1, '', 9000); \
+        "; {} INSERT INTO feed VALUES (1, '', 9000); \
         INSERT INTO watched SELECT n, 'w' || n FROM generate_series(1, 2000) AS n; \
         INSERT INTO movements SELECT 16 * n + 2, 'w2000', '', '' FROM generate_series(1, 3000) AS n; ANALYZE",
-        step("1"), step("2")
+        step("1")
     ));
     let count = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables WHERE relname = 'movements'";
-    let read = postgres.ask(&format!("; {} {count}", ["../postgres", "7", "8"].map(step).concat()));
+    let read = postgres.ask(&format!("; {} {count}", ["../postgres", "13", "14"].map(step).concat()));
     assert!(read.lines().last().unwrap().parse::<u64>().unwrap() < 30_000, "{read}");
     assert_eq!(postgres.ask("SELECT DISTINCT since FROM watched"), "1\n");
 }
@@ -600,8 +677,7 @@ fn a_migration_does_not_read_all_movements_for_each_idle_wallet() {
 #[test]
 fn so_is_one_that_sqlite_restores() {
     let folder = Folder::new();
-    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, "--from 1"));
-    watch(&folder, &connector, BOB);
+    let (_localnet, connector) = (folder.localnet(1), watching_bob(&folder, "--from 1"));
     let (tables, network) =
         (include_str!("../../../connector/src/schema/1.sql"), folder.genesis().network());
     folder.write("old.sql", format!("{tables} INSERT INTO feed VALUES (1, '{network}', 1, 0, 0)"));
@@ -617,8 +693,7 @@ fn any_memo_is_filed_in_a_database_that_is_not_in_utf_8() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
     let _localnet = folder.localnet(1);
     postgres.ask("CREATE DATABASE postgres1 ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0");
-    let connector = Connector::start(&folder, &format!("--from 1 --database {}1", postgres.url));
-    watch(&folder, &connector, BOB);
+    let connector = watching_bob(&folder, &format!("--from 1 --database {}1", postgres.url));
     pay(&folder, BOB, r"1 --memo Zürich\€😀");
     wait_for(&connector, &["1.00"]);
     assert_eq!(connector.movements("")[0]["memo"], r"Zürich\€😀");
@@ -683,23 +758,39 @@ fn a_demand_for_tls_that_would_be_ignored_is_refused_and_shows_no_secret() {
 fn a_database_of_b1e7e849_carries_on() {
     let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
     let (_localnet, receiver) = (folder.localnet(4), Receiver::taking(usize::MAX));
-    let connector = Connector::start(&folder, &format!("--key {ALICE} {}", receiver.options));
+    let connector = upgraded(&folder, &format!("--trust-wal --key {ALICE} {}", receiver.options));
     let order = |key, amount| {
         let body = json!({ "to": folder.wallet(BOB).id(), "amount": amount, "currency": "USD" });
         connector.order("payments", key, body).1["position"].take()
     };
-    assert_eq!([order("OLD-1", "1"), order("OLD-2", "2"), order("NEW", "3")], [1, 2, 3]);
-    wait_for(&connector, &["1.00", "2.00", "3.00"]);
+    assert_eq!([order("OLD-1", "1"), order("OLD-2", "2")], [1, 2]);
+    assert!(order("NEW", "3").is_u64());
+    // Alice is the connector's own, so she is watched from the upgrade on.
+    wait_for(&connector, &["1.00", "2.00", "3.00", "3.00"]);
     receiver.wait_for(&["2.00", "3.00"]);
     connector.call("watched", Some(json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 })));
-    wait_for(&connector, &["25.00", "1.00", "2.00", "3.00"]);
+    wait_for(&connector, &["25.00", "1.00", "2.00", "3.00", "3.00"]);
+}
+
+/// Nothing in that log shows whether the file beside it is a backup.
+#[test]
+fn a_log_of_b1e7e849_is_not_laid_over_a_file_without_the_operators_word() {
+    let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
+    let _localnet = folder.localnet(4);
+    let files = || ["connector.db", "connector.db-wal"].map(|it| std::fs::read(folder.path(it)).unwrap());
+    let before = files();
+    let errors = refusal(&folder, "", &[]);
+    assert!(errors.contains("connector.db-wal") && errors.contains("--trust-wal"), "{errors}");
+    assert!(files() == before);
+    drop(upgraded(&folder, "--trust-wal"));
+    wait_for(&Connector::start(&folder, ""), &["1.00", "2.00"]);
 }
 
 /// Bob was paid 25.00 before that build watched him.
 #[test]
 fn a_feed_that_goes_back_files_nothing_from_before_an_old_wallet_was_watched() {
     let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
-    let (_localnet, connector) = (folder.localnet(4), Connector::start(&folder, ""));
+    let (_localnet, connector) = (folder.localnet(4), upgraded(&folder, &format!("--trust-wal {NOTARY}")));
     let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 0 });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
     pay(&folder, BOB, "3");
@@ -709,7 +800,7 @@ fn a_feed_that_goes_back_files_nothing_from_before_an_old_wallet_was_watched() {
 #[test]
 fn a_migrated_database_that_is_lost_gets_its_earlier_credits_back() {
     let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
-    let (_localnet, connector) = (folder.localnet(4), Connector::start(&folder, ""));
+    let (_localnet, connector) = (folder.localnet(4), upgraded(&folder, "--trust-wal"));
     pay(&folder, BOB, "3");
     wait_for(&connector, &["1.00", "2.00", "3.00"]);
     drop(connector);

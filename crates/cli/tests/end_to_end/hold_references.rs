@@ -61,9 +61,7 @@ fn statements_and_proofs_show_the_reference_that_the_payer_signed() {
 fn the_feed_files_and_finds_an_ending_under_its_holds_reference() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let connector = Connector::start(&folder, "");
-    let wallets = [ALICE, BOB].map(|it| folder.wallet(it).id());
-    assert_eq!(connector.call("watched", Some(json!({ "wallets": wallets }))).0, 200);
+    let connector = Connector::start(&folder, &crate::feed::watching(&folder, &[ALICE, BOB]));
     end_two_holds_under_other_references(&folder);
     let check = |connector: Connector| {
         eventually("all are filed", || {

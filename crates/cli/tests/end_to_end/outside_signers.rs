@@ -52,13 +52,14 @@ fn a_key_in_an_hsm_does_all_that_a_key_in_a_file_does() {
     let pay_file = |name: &str| {
         let rows: String = (0..20).map(|row| format!("{key},1,{name}-{row}\n")).collect();
         folder.write("rows.csv", format!("to,amount,reference\n{rows}"));
-        folder.run("--json pay-file rows.csv --from hsm.key --results results.csv")
+        let control = format!("--run {name} --count 20 --total 20");
+        folder.run(&format!("--json pay-file rows.csv --from hsm.key --results out.csv {control}"))
     };
     assert_eq!(pay_file("FIRST").json(0)["applied"], 20);
 
     new_file(&folder, "second.key", &vault, &recovery).json(0);
     let pass = folder.run("pass --member localnet/validator-0/governance.key").output;
-    let options = format!("--key hsm.key --key second.key --pass {pass}");
+    let options = format!("--key hsm.key --key second.key --group-key hsm.key --pass {pass}");
     let body = json!({ "from": key, "to": key, "amount": "1", "currency": "USD" });
     let answer = Connector::start(&folder, &options).order("payments", "GROUP", body).1;
     assert_eq!(answer["status"], "applied");

@@ -1,0 +1,123 @@
+//! Every final answer that a real release has kept in a database is given again.
+
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::connector::{Connector, TOKEN};
+use crate::harness::{ALICE, BOB, Folder, Localnet, Process, eventually};
+use crate::pay_file::balance;
+use crate::postgres::Postgres;
+use crate::upgrade::{take_turn, unpack};
+
+const CAROL: &str = "localnet/wallets/carol.key";
+const PROVIDER: &str = "localnet/wallets/provider.key";
+
+fn calls(folder: &Folder, database: &str) -> Vec<Value> {
+    let answers: Value = serde_json::from_str(&folder.read("answers.json")).unwrap();
+    let calls = answers[database].as_array().unwrap().clone();
+    assert!(!calls.is_empty() && calls.iter().all(|it| it["status"] == 200 || it["status"] == 409));
+    calls
+}
+
+fn settled(mut call: impl FnMut() -> (u16, Value)) -> (u16, Value) {
+    let mut answer = (0, Value::Null);
+    eventually("it answers", || {
+        answer = call();
+        answer.0 != 503
+    });
+    answer
+}
+
+/// Without the whole answer, a rejection may be told by the veto that 5a038357 has made for it.
+fn repeat(connector: &Connector, call: &Value, is_whole: bool) {
+    let [path, key] = ["path", "key"].map(|it| call[it].as_str().unwrap());
+    let (status, answer) = settled(|| connector.order(path, key, call["body"].clone()));
+    let found = settled(|| connector.call(&format!("payments?reference={key}"), None)).1;
+    assert_eq!((&json!(status), &answer["status"]), (&call["status"], &call["answer"]["status"]), "{key}: {answer}");
+    assert_eq!(found["status"], call["found"]["status"], "{key}");
+    if status == 200 && (is_whole || answer["status"] == "applied") {
+        assert_eq!((&answer, &found), (&call["answer"], &call["found"]), "{key}");
+    }
+}
+
+fn restore(folder: &Folder) -> Postgres {
+    let (postgres, mut psql) = (Postgres::start(), Command::new("psql"));
+    psql.args(["-q", "-v", "ON_ERROR_STOP=1", "-f", "postgres.sql", &postgres.url]);
+    assert!(psql.current_dir(folder.path("")).stdout(Stdio::null()).status().unwrap().success());
+    postgres
+}
+
+/// Kills the command ever later, so that some kills meet its migration and its notes.
+fn kill_again_and_again(folder: &Folder, arguments: &str) {
+    for step in 1..=16 {
+        let mut command = folder.command(arguments);
+        let _process = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        std::thread::sleep(Duration::from_millis(2 * step * step));
+    }
+}
+
+fn the_connector_answers_as_before(folder: &Folder, name: &str, database: &str) {
+    let (calls, before) = (calls(folder, name), balance(folder));
+    let options = format!("--key {ALICE} --key {CAROL} --group-key {BOB} --trust-wal --outbox {name} {database}");
+    kill_again_and_again(folder, &format!("connect --api-token {TOKEN} --listen 127.0.0.1:0 {options}"));
+    let connector = Connector::start(folder, &options);
+    calls.iter().for_each(|it| repeat(&connector, it, true));
+    assert!(connector.call("watched/unproven", None).1.to_string().contains(&folder.wallet(BOB).id().to_string()));
+
+    // The group wallet's book has them now, also for a copy that lacks Carol and every file.
+    let new = Connector::named(folder, &format!("new-{name}"), &format!("--key {ALICE} --group-key {BOB}"));
+    let carol = json!(folder.wallet(CAROL).id());
+    for call in &calls {
+        match call["body"]["from"] == carol {
+            true => {
+                let path = format!("payments?reference={}", call["key"].as_str().unwrap());
+                assert_eq!(new.call(&path, None).1["status"], call["found"]["status"], "{path}");
+            }
+            false => repeat(&new, call, false),
+        }
+    }
+    assert_eq!(balance(folder), before);
+}
+
+fn pay_file_answers_as_before(folder: &Folder, name: &str) {
+    let (arguments, before) =
+        (format!("--json pay-file {name}.csv --from {ALICE} --run {name} --results out.csv"), balance(folder));
+    kill_again_and_again(folder, &arguments);
+    folder.run(&arguments).json(3);
+    assert_eq!(folder.read("out.csv"), folder.read(&format!("{name}-results.csv")));
+    let summary = folder.run(&format!("{arguments} --outbox lost-{name}")).json(3);
+    assert_eq!((&summary["paid_before"], &summary["rejected_before"]), (&json!(2), &json!([4])));
+    assert_eq!(balance(folder), before);
+}
+
+fn all_answer_as_before(folder: &Folder, files: &[&str]) -> Localnet {
+    let (localnet, postgres) = (folder.localnet(4), restore(folder));
+    // `send` heeds the database of `pay-file` too.
+    let send = format!("send --from {ALICE} --to OLD-row.key --amount 0.01 --reference OLD-NO-ROW");
+    assert_eq!(folder.run(&send).code, 3);
+    files.iter().for_each(|it| pay_file_answers_as_before(folder, it));
+    the_connector_answers_as_before(folder, "sqlite", "");
+    the_connector_answers_as_before(folder, "postgres", &format!("--database {}", postgres.url));
+    // An earlier release that runs on reads these before it gives any answer.
+    assert_eq!(postgres.ask("SELECT to_regclass('cursors'), to_regclass('applied')"), "|\n");
+    localnet
+}
+
+#[test]
+fn those_of_b1e7e849() {
+    let (_turn, folder) = (take_turn(6720), unpack("b1e7e849-answers"));
+    all_answer_as_before(&folder, &["OLD"]);
+}
+
+#[test]
+fn those_of_5a038357_with_its_vetoes_and_a_rejection_that_a_loss_has_undone() {
+    let (_turn, folder) = (take_turn(6740), unpack("5a038357-answers"));
+    let _localnet = all_answer_as_before(&folder, &["OLD", "NEW"]);
+    for name in ["undone.db", "lost.db"] {
+        let connector = Connector::named(&folder, name, &format!("--key {PROVIDER}"));
+        repeat(&connector, &calls(&folder, "undone")[0], true);
+        assert_eq!(connector.call("watched/unproven", None).1, json!([]));
+    }
+}
