@@ -154,7 +154,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The shape of the client API](client-api.md)
 - [Who may read what](passes.md)
 - [The connector's feed](connector-feed.md)
-- [Paying through the connector, and from a file](connector-paying.md)
+- [Paying through the connector, and from a file](connector-paying.md), which the next replaces
+- [The connector and `pay-file` on books](the-connector-on-books.md)
 - [A review of paying through the connector, and of `pay-file`](review-of-the-connector.md)
 - [Charging work to whoever asked for it](charging-for-work.md)
 - [Two processes with one key](two-processes-one-key.md)

@@ -404,7 +404,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [cashier-1: an open quote made `pay-file` pay one row's sum to the next row's payee](cashier-1-an-open-quote-joins-two-rows.md)
 - [cashier-2: `pay-file` paid 4,712.00 for `Rechnung 4711; 4712;950,00`](cashier-2-a-semicolon-in-a-text.md)
 - [cashier-5: Python's outbox repeats old refusals (open)](cashier-5-old-refusals-in-python.md)
-- [cashier-6: `pay-file` pays a settled hold's respelled reference (open)](cashier-6-a-respelled-hold.md)
+- [cashier-6: `pay-file` paid a settled hold's respelled reference](cashier-6-a-respelled-hold.md)
 - [connect-1: a date in another order was paid twice](connect-1-a-date-in-another-order.md)
 - [connect-2: during a restore, webhooks and readers jumped over the backup's movements](connect-2-restore-skips-movements.md)
 - [connect-3: 1.00 was paid for 1,250.00](connect-3-a-split-amount.md)
@@ -548,7 +548,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outside-2: one hung call of an outside signer stopped its wallet](outside-2-a-hung-signer.md)
 - [outside-3: the connector ignored demands for TLS, and logged a passphrase](outside-3-tls-settings-ignored.md)
 - [payback-1: an open quote joined two cells of one row](payback-1-an-open-quote-within-a-row.md)
-- [payback-2: `pay-file` pays 250.00 for `Rest of US$1,250.00,950.00` (open)](payback-2-a-sum-with-a-prefix.md)
+- [payback-2: `pay-file` paid 250.00 for `Rest of US$1,250.00,950.00`](payback-2-a-sum-with-a-prefix.md)
+- [payback-4: an old connector that ran on after the migration left a false "rejected"](payback-4-an-old-connector-runs-on.md)
 - [payers-1: a plain transfer still paid twice after a policy's removal](payers-1-a-plain-transfer-passes-the-guard.md)
 - [payers-2, reads-2: version 6 of 922273b3 differs from today's (left so)](payers-2-version-6-is-not-final.md)
 - [payers-3: `pay-file` paid 2,027.00 for `"950,00"`](payers-3-a-decimal-comma-after-a-split.md)
@@ -618,7 +619,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [recovery-8: a conversion that was killed at once failed the audit of sound files](recovery-8-a-killed-conversion-fails-the-audit.md)
 - [recovery-9: a history that b1e7e849 had upgraded was called a fork](recovery-9-an-early-move-and-two-releases.md)
 - [relapse-1: a restored member without peers gives undone receipts (open)](relapse-1-an-old-backup-without-peers.md)
-- [repay-4: one failed signer stops all of a connector's wallets (open)](repay-4-one-signer-stops-all-wallets.md)
+- [repay-4: one failed signer stopped all of a connector's wallets](repay-4-one-signer-stops-all-wallets.md)
 - [repay-9: a rejection hid a payment that no outbox had made](repay-9-a-rejection-hides-a-plain-payment.md)
 - [rescue-1: blocks that were held in full went with their incomplete commit](rescue-1-held-blocks-go-with-their-commit.md)
 - [rescue-2: a restore to an earlier epoch brought a lost handover back](rescue-2-a-restore-to-an-earlier-epoch.md)

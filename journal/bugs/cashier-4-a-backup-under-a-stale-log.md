@@ -18,3 +18,8 @@
 **Tests.** `no_backup_is_opened_under_a_later_log` and `a_file_is_opened_under_its_own_log_whoever_else_has_written`.
 
 **Cost.** One more page and two more statements for each change on SQLite, which we have not timed. A log that an earlier release or another program has begun has no stamp, and is taken as before.
+
+## The log without a stamp
+
+No payment rests on SQL any more, so only the feed was still at risk. The connector now refuses a log that does not name its file, until the operator deletes it or vouches for it with `--trust-wal`. Every upgrade from b1e7e849 on SQLite needs that once, since that release never closed its database.
+The migration itself had no stamp, so a kill just after it would have been refused too. It now ends with one that names the header from before it. The test is `a_log_of_b1e7e849_is_not_laid_over_a_file_without_the_operators_word`.

@@ -1,5 +1,9 @@
-# cashier-6: `pay-file` pays a settled hold's respelled reference (open)
+# cashier-6: `pay-file` paid a settled hold's respelled reference
 
-**Found by** a test of the clients from outside. It has no fix or test yet.
+**Found by** a test of the clients from outside.
 
-**How it shows.** The hold `000777` was settled, and the row `777` was then paid. The tester traced that to `doubts.rs`.
+**How it showed.** The hold `000777` was settled, and the row `777` was then paid. The tester traced that to `doubts.rs`.
+
+**Fix.** `pay-file` no longer guesses. A new run needs the payer's own count and total, and those differ. See [the connector on books](../the-connector-on-books.md).
+
+**Test.** `nor_is_that_of_a_settled_hold`.

@@ -24,3 +24,8 @@ Such a restore also loses the bookmarks since the backup, so a loss that the mem
 **Test.** `a_database_that_is_restored_or_lost_gets_its_watched_wallets_back` and `a_wallet_that_is_watched_from_an_earlier_position_gets_what_it_has_missed`. `so_does_one_whose_whole_machine_is_restored` is marked for the open part.
 
 **Cost.** One more synced write for each call of `/v1/watched`, and a new column with its migration.
+
+## Closed
+
+The note on the ledger that the second attempt had dismissed is the cure: a call now needs a key. A restored feed meets the note of its lost call in the log, and stops. See [the connector on books](../the-connector-on-books.md).
+The marked test is now `a_feed_whose_whole_machine_is_restored_stops_and_misses_nothing`. A call that an earlier release took has no note, so a backup from before that call still loses it.

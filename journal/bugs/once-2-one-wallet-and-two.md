@@ -40,3 +40,7 @@ With one wallet on PostgreSQL, 40,000 payments took 2.7 to 3.8 s, and 3.1 to 3.5
 - A group that begins just as the members lower `max_deadline_ahead_ms`.
 
 `also_by_a_copy_whose_only_wallet_had_no_account_then` is marked.
+
+## Closed
+
+Markers and links are gone. Every order claims its key in the group wallet's book, so a copy needs to know of no other wallet: see [the connector on books](../the-connector-on-books.md). `also_by_a_copy_whose_only_wallet_had_no_account_then` has lost its mark. A horizon hides only keys that are older than it, as its user has asked.

@@ -41,3 +41,7 @@ Beside a number up to 31, months of which one abbreviates the other, as `VII` an
 | The paid one had over 16 bytes, its outbox is lost, and the new one is a short label | Only a hash is known, as of every UUID. |
 
 To doubt those is to doubt nearly every payroll, and then `--new` guards nothing. `an_unlisted_month_before_a_far_year_is_noticed_with_another_amount_too` and `also_in_two_unlisted_languages` are marked.
+
+## Closed
+
+`pay-file` no longer guesses. A new run needs the payer's own count and total, and those differ. See [the connector on books](../the-connector-on-books.md). Every pair of the deleted rules' tests, the two marked ones too, is in `no_respelling_is_paid_again`.

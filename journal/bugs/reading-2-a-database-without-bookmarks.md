@@ -19,3 +19,8 @@ So a credit that it skipped before that leaves the same database and log as one 
 `a_database_of_48063309_carries_on` had relied on the bug: its movement was in no log. It now gets a real payment's id and time.
 
 **Cost.** Each upgraded database reads the log once more from its first movement, beside the feed. Two new columns, with their migration.
+
+## Closed
+
+The database lacks the fact, so the feed asks. After the upgrade it stops, lists each such wallet with the position from which it is complete, and goes on once the bank has watched those again or acknowledged. `also_for_a_wallet_that_has_no_movement_yet` has lost its mark.
+5a038357 left no mark on the databases that it migrated. We stop those that still show their origin, by a webhook's old position, an early order, or a wallet that counts from before the feed's beginning. For the rest the changelog has a step.
