@@ -6,8 +6,11 @@ use std::path::Path;
 use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use sqlx::any::AnyRow;
 use sqlx::{Row, query, query_scalar};
-use tidewater_client::{Client, EarlierOrder, Outbox, OutboxError, ReadError, Search};
+use tidewater_client::{
+    Client, EarlierOrder, Outbox, OutboxError, ReadError, Search, SubmitError, Used,
+};
 use tidewater_protocol::{Digest, Reference, Transfer, TransferId, WalletId};
 
 use crate::database::{InTime, bytes_in};
@@ -68,78 +71,99 @@ impl CarryOver<'_> {
         if mark.exists() {
             return Ok(());
         }
-        // Once the book is open, no order of an earlier release can take effect.
         self.outbox.ready(&[self.wallet]).await?;
-        let (mut is_complete, mut last) = (true, None);
+        // Of a key's answers the first counts: a payment, or else its rejection, or else the veto for that.
+        let (mut is_complete, mut vetoes, mut last) = (true, Vec::new(), None);
         while self.group.is_some()
             && let debits = store.earlier_debits(last).await?
             && let Some(&(end, _)) = debits.last()
         {
-            is_complete &= self.carry_debits(debits).await?;
+            let is_veto = |it: &Used| matches!(it, Used::Settled(sent, _) if Outbox::is_veto(sent));
+            let (new, others): (Vec<_>, _) =
+                self.among_debits(debits).await?.into_iter().partition(|it| is_veto(&it.1));
+            is_complete &= self.carry(others).await?;
+            vetoes.extend(new);
             last = Some(end);
         }
-        let mut last = None;
-        while let mut orders = store.earlier_orders(last).await?
+        last = None;
+        while let orders = store.earlier_orders(last).await?
             && let Some(end) = orders.last()
         {
             last = Some(end.order.reference());
-            let is_own = |it: &Transfer| it.signers().any(|it| it.wallet == self.wallet);
-            orders.retain(|it| self.group.is_some() || is_own(&it.order));
-            let keys = Vec::from_iter(orders.iter().map(|it| it.order.reference()));
-            let in_others = self.in_other_books(&keys).await?.into_iter().flatten();
-            is_complete &= self.outbox.carry(self.wallet, in_others.collect()).await?;
-            is_complete &= self.outbox.carry_over(self.wallet, orders).await?;
+            is_complete &= self.carry_orders(orders).await?;
         }
-        if is_complete {
+        if self.carry(vetoes).await? && is_complete {
             // Without the mark, the next start only does this again.
             _ = fs::write(mark, "");
         }
         Ok(())
     }
 
-    /// Their wallets may have left the connector. One that an accepted loss has undone is to be paid anew.
-    async fn carry_debits(&self, debits: Vec<(Reference, TransferId)>) -> Result<bool, CarryError> {
-        let lacking = self.lacking(debits).await?;
-        let keys = Vec::from_iter(lacking.iter().map(|it| it.0));
-        let answer = |(debit, found): ((Reference, TransferId), Option<_>)| async move {
-            match found {
-                Some(it) => Ok(Some(it)),
-                None => self.client.find_transfer(debit.1).await.map(|it| it.ok().map(|_| debit)),
-            }
-        };
-        let found = lacking.into_iter().zip(self.in_other_books(&keys).await?);
-        let answers: Vec<_> =
-            stream::iter(found).map(answer).buffered(MAX_LOOKUPS).try_collect().await?;
-        Ok(self.outbox.carry(self.wallet, answers.into_iter().flatten().collect()).await?)
+    async fn carry(&self, answers: Vec<(Reference, Used)>) -> Result<bool, OutboxError> {
+        self.outbox.carry(self.wallet, answers.iter().map(|it| (it.0, it.1.id())).collect()).await
     }
 
-    async fn lacking(
+    async fn carry_orders(&self, mut orders: Vec<EarlierOrder>) -> Result<bool, OutboxError> {
+        if self.group.is_none() {
+            orders.retain(|it| it.belongs_to(self.wallet));
+            return self.outbox.carry_over(self.wallet, orders).await;
+        }
+        // No claim in this book would stop another wallet's order that is still under way.
+        let now = self.client.now().await;
+        let is_open = |it: &&EarlierOrder| it.order.deadline() > now && !it.belongs_to(self.wallet);
+        let open = Vec::from_iter(orders.iter().filter(is_open).map(|it| it.order.clone()));
+        let outlast = |order: Transfer| async move {
+            match self.client.resolve(&order).await {
+                Err(SubmitError::Unknown(_)) => Err(ReadError::Unconfirmed),
+                _ => Ok(()),
+            }
+        };
+        stream::iter(open).map(outlast).buffered(MAX_LOOKUPS).try_collect::<()>().await?;
+        let keys =
+            self.lacking(orders.iter().map(|it| (it.order.reference(), ())).collect()).await?;
+        let found = self.in_the_group(keys.iter().map(|it| it.0).collect()).await?;
+        let paid = keys
+            .iter()
+            .zip(found)
+            .filter_map(|(it, used)| Some((it.0, used.filter(Used::is_paid)?)));
+        let is_complete = self.carry(paid.collect()).await?;
+        Ok(self.outbox.carry_over(self.wallet, orders).await? && is_complete)
+    }
+
+    /// Their wallets may have left the connector. One that an accepted loss has undone is to be paid anew.
+    async fn among_debits(
         &self,
         debits: Vec<(Reference, TransferId)>,
-    ) -> Result<Vec<(Reference, TransferId)>, ReadError> {
+    ) -> Result<Vec<(Reference, Used)>, OutboxError> {
+        let debits = self.lacking(debits).await?;
+        let found = self.in_the_group(debits.iter().map(|it| it.0).collect()).await?;
+        let answer = |((key, id), found): ((Reference, TransferId), Option<Used>)| async move {
+            if found.as_ref().is_some_and(|it| it.is_paid() || it.id() == id) {
+                return Ok(found.map(|it| (key, it)));
+            }
+            let logged = self.client.find_transfer(id).await?.ok();
+            Ok::<_, ReadError>(logged.map(|it| (key, Used::Settled(it.0, it.1))))
+        };
+        let answers = stream::iter(debits.into_iter().zip(found)).map(answer).buffered(MAX_LOOKUPS);
+        Ok(answers.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Those whose keys the wallet's book lacks.
+    async fn lacking<T>(&self, all: Vec<(Reference, T)>) -> Result<Vec<(Reference, T)>, ReadError> {
         let (book, mut lacking) = (self.outbox.book(self.wallet), Vec::new());
-        for debit in debits {
-            if let Search::Free(_) = book.search(debit.0).await? {
-                lacking.push(debit);
+        for it in all {
+            if let Search::Free(_) = book.search(it.0).await? {
+                lacking.push(it);
             }
         }
         Ok(lacking)
     }
 
-    /// For each key that the wallet's book lacks, its answer in the rest of the group. Those are read in bulk.
-    async fn in_other_books(
-        &self,
-        keys: &[Reference],
-    ) -> Result<Vec<Option<(Reference, TransferId)>>, OutboxError> {
-        let (book, now) = (&self.outbox.book(self.wallet), Instant::now());
-        let find = |key| async move {
-            let Some(books) = &self.group else { return Ok(None) };
-            if let Search::Used(_) = book.search(key).await? {
-                return Ok(None);
-            }
-            Ok(self.outbox.find_since(books, key, now).await?.map(|it| (key, it.id())))
-        };
-        stream::iter(keys.to_vec()).map(find).buffered(MAX_SOUGHT).try_collect().await
+    /// A book's records are read in bulk, which is far quicker than a look-up of each transfer.
+    async fn in_the_group(&self, keys: Vec<Reference>) -> Result<Vec<Option<Used>>, OutboxError> {
+        let (books, now) = (self.group.as_deref().unwrap_or_default(), Instant::now());
+        let found = stream::iter(keys).map(|key| self.outbox.find_since(books, key, now));
+        found.buffered(MAX_SOUGHT).try_collect().await
     }
 }
 
@@ -174,7 +198,7 @@ impl Store {
             AND attempt = (SELECT max(attempt) FROM orders WHERE reference = it.reference) \
             GROUP BY reference, attempt ORDER BY reference LIMIT $2",
         );
-        let select = select.bind(bytes_of(after)).bind(MAX_SOUGHT as i64).try_map(|row| {
+        let select = select.bind(bytes_of(after)).bind(MAX_SOUGHT as i64).try_map(|row: AnyRow| {
             let order = Transfer::parse(row.try_get::<Vec<u8>, _>(0)?.into());
             let (attempt, format): (i64, Option<i64>) = (row.try_get(1)?, row.try_get(2)?);
             let order = order.map_err(sqlx::Error::decode)?;

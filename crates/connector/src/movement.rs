@@ -135,8 +135,8 @@ impl Entry {
                 counterparty,
                 amount: rules.format_amount(amount),
                 currency,
-                reference: reference.to_text(),
-                resolver_reference: record.resolver_reference().map(|it| it.to_text()),
+                reference: record.hold.as_ref().unwrap_or(transfer).reference_text(),
+                resolver_reference: record.resolver_reference().map(|_| transfer.reference_text()),
                 // What comes back to the payer is for none of its own customers.
                 customer: customer_of(transfer, leg, to).filter(|_| from != WalletId::HELD),
                 memo,

@@ -182,7 +182,11 @@ impl Payer {
     }
 
     fn keys(&self, wallet: WalletId) -> Option<&Arc<Keys>> {
-        self.wallets.get(&wallet).or(self.group.as_ref().filter(|it| it.0 == wallet).map(|it| &it.1))
+        self.wallets.get(&wallet).or(self
+            .group
+            .as_ref()
+            .filter(|it| it.0 == wallet)
+            .map(|it| &it.1))
     }
 
     pub(crate) fn signs_for(&self, wallet: WalletId) -> bool {
@@ -199,7 +203,8 @@ impl Payer {
 
     /// The books in which a key of this wallet may be.
     pub(crate) fn books(&self, wallet: WalletId) -> Vec<WalletId> {
-        let others = self.scope.searched.iter().copied().chain(self.scope.group.map(|it| it.wallet));
+        let others =
+            self.scope.searched.iter().copied().chain(self.scope.group.map(|it| it.wallet));
         let mut all = Vec::from_iter(others.chain([wallet]));
         all.sort_unstable();
         all.dedup();
@@ -306,7 +311,12 @@ impl Payer {
     }
 
     /// Uses up a key in this wallet's book alone. It is `applied` if the key's note has this memo.
-    pub(crate) async fn note(&self, wallet: WalletId, reference: Reference, memo: String) -> Payment {
+    pub(crate) async fn note(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+        memo: String,
+    ) -> Payment {
         let (text, action, memo) = (Vec::new(), Action::Note, memo.into());
         let order = self.order(Instruction { wallet, reference, text, action, memo }).await;
         self.pay(wallet, &order, &Scope::default(), Vec::new()).await.unwrap_or_else(Payment::from)
@@ -342,6 +352,11 @@ impl Payer {
 
 impl From<Failure> for Payment {
     fn from(failure: Failure) -> Self {
-        Self::pending(None, failure)
+        match failure {
+            // It is the key of the very hold that was to be ended.
+            Failure::Outbox(OutboxError::ReferenceInUse(id)) => Self::conflict(id, failure),
+            Failure::Outbox(OutboxError::Invalid(_)) => Self::refused(failure),
+            _ => Self::pending(None, failure),
+        }
     }
 }

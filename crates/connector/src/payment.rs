@@ -85,6 +85,10 @@ impl Payment {
         Self::without_receipt(Status::Refused, None, reason)
     }
 
+    pub(crate) fn conflict(with: TransferId, reason: impl ToString) -> Self {
+        Self::without_receipt(Status::Conflict, Some(with), reason)
+    }
+
     /// How one call to pay this order has ended.
     pub(crate) fn of(answer: OutboxAnswer, order: &Order) -> Self {
         let (sent, result) = match answer {
@@ -94,7 +98,9 @@ impl Payment {
         let (status, reason) = match result {
             Ok(receipt) => match receipt.entry().outcome {
                 Outcome::Applied
-                | Outcome::Rejected { reason: Rejection::NoHold | Rejection::HoldExpired, .. } => {
+                | Outcome::Rejected {
+                    reason: Rejection::NoHold | Rejection::HoldExpired, ..
+                } => {
                     return Self::settled(&receipt);
                 }
                 it @ Outcome::Rejected {
@@ -105,7 +111,9 @@ impl Payment {
             },
             Err(SubmitError::Unknown(_)) => (Status::Pending, "there is no answer yet".into()),
             Err(SubmitError::Expired(_)) => (Status::Expired, "it never took effect".into()),
-            Err(SubmitError::Refused(why)) if why.is_temporary() => (Status::Pending, why.to_string()),
+            Err(SubmitError::Refused(why)) if why.reason.is_temporary() => {
+                (Status::Pending, why.to_string())
+            }
             Err(SubmitError::Refused(why)) => (Status::Refused, with_claimants(why, &sent)),
         };
         Self::without_receipt(status, Some(sent.id()), reason)
@@ -120,14 +128,13 @@ impl Payment {
             Used::Settled(..) => OutboxError::ReferenceInUse(id),
             Used::Undone(_) => OutboxError::Undone(id),
         };
-        Self { has_paid, ..Self::without_receipt(Status::Conflict, Some(id), reason) }
+        Self { has_paid, ..Self::conflict(id, reason) }
     }
 
     /// What a look-up of the key is told.
     pub(crate) fn found(used: &Used) -> Self {
         let Used::Settled(transfer, receipt) = used else {
-            let reason = OutboxError::Undone(used.id());
-            return Self::without_receipt(Status::Conflict, Some(used.id()), reason);
+            return Self::conflict(used.id(), OutboxError::Undone(used.id()));
         };
         let (status, reason) = match gateway_code(transfer) {
             Some(code) => (Status::Rejected, Some(code.into())),

@@ -77,10 +77,9 @@ impl Layout {
         let (mut amounts, mut lines) = (Amounts::new(self.decimal), HashMap::new());
         for (line, cells, typed) in records(&text, header.separator) {
             if line > first {
-                let row = header.check_quotes(&cells, typed)
-                    .and_then(|()| {
-                        self.row(line, &header, &cells, &mut amounts, (from, committee))
-                    });
+                let row = header.check_quotes(&cells, typed).and_then(|()| {
+                    self.row(line, &header, &cells, &mut amounts, (from, committee))
+                });
                 match row {
                     Ok(row) => match lines.insert(row.instruction.reference, line) {
                         Some(other) => {
@@ -164,8 +163,6 @@ impl Layout {
             claims: Vec::new(),
             text: Vec::new(),
             memo: memo.into(),
-            claims: Vec::new(),
-            text: Vec::new(),
         };
         tidewater_client::unsigned(&order)?.check_fields(committee)?;
         let (text, Order { action, memo, .. }) = (Reference::text_to_carry(name).into(), order);

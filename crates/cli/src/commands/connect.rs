@@ -9,7 +9,9 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use serde_json::json;
 use tidewater_client::Client;
-use tidewater_connector::{Connector, Group, Payer, PayerOptions, Store, StoreError, Watchlist, Webhook};
+use tidewater_connector::{
+    Connector, Group, Payer, PayerOptions, Store, StoreError, Watchlist, Webhook,
+};
 use tidewater_protocol::{Position, WalletId};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -152,7 +154,8 @@ fn read_wallets(path: &Path) -> anyhow::Result<Vec<WalletId>> {
     let text = files::read(path)?;
     let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
     let wallet = |(number, line): (usize, &str)| {
-        line.parse().map_err(|why| anyhow!("{}: line {number} is no address: {why}", path.display()))
+        line.parse()
+            .map_err(|why| anyhow!("{}: line {number} is no address: {why}", path.display()))
     };
     lines.filter(|it| !it.1.is_empty()).map(wallet).collect()
 }

@@ -1,20 +1,17 @@
-//! The folder of the command's outbox, which also holds the databases of `pay-file`.
+//! The folder of the command's outbox, which may also hold the databases of an earlier `pay-file`.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
 use tidewater_client::{Client, Outbox};
-use tidewater_connector::Store;
+use tidewater_connector::{CarryOver, Store};
 use tidewater_protocol::{Position, Signatory, WalletId};
 
 use super::verdict::Verdict;
 use crate::connection::Connection;
-use crate::files;
 use crate::output::{self, MayBePaid};
 
 #[derive(Args, Default)]
@@ -54,18 +51,18 @@ pub struct OutboxFolder {
 }
 
 impl OutboxFolder {
-    /// Lets the outbox heed the databases that these signers' wallets have here.
-    pub async fn heed(
+    /// Carries over the databases that these signers' wallets have here.
+    async fn heed(
         &self,
-        mut outbox: Outbox,
+        outbox: Outbox,
         client: &Client,
         connection: &Connection,
         signers: impl Iterator<Item = Signatory>,
     ) -> anyhow::Result<Outbox> {
         for wallet in BTreeSet::from_iter(signers.map(|it| it.wallet)) {
-            if self.database(client, connection, wallet).exists() {
-                let store = self.store(client, connection, wallet).await?;
-                outbox = outbox.heeding(store.outbox(client.clone(), wallet));
+            if let Some(store) = self.earlier(client, connection, wallet).await? {
+                let (outbox, folder) = (&outbox, &self.path(connection));
+                CarryOver { client, outbox, folder, wallet, group: None }.run(&store).await?;
             }
         }
         Ok(outbox)
@@ -84,30 +81,25 @@ impl OutboxFolder {
         }
     }
 
-    fn path(&self, connection: &Connection) -> PathBuf {
+    pub fn path(&self, connection: &Connection) -> PathBuf {
         self.outbox.clone().unwrap_or_else(|| connection.outbox())
     }
 
-    fn database(&self, client: &Client, connection: &Connection, wallet: WalletId) -> PathBuf {
-        self.path(connection)
-            .join(format!("{}-{wallet}.db", client.network().committee().network()))
-    }
-
-    /// The database in which `pay-file` keeps a wallet's orders.
-    pub async fn store(
+    /// The database in which an earlier `pay-file` has kept a wallet's orders, if there is one.
+    pub async fn earlier(
         &self,
         client: &Client,
         connection: &Connection,
         wallet: WalletId,
-    ) -> anyhow::Result<Store> {
-        let (folder, network) = (self.path(connection), client.network().committee().network());
-        let path = std::path::absolute(self.database(client, connection, wallet))?;
-        let create = || File::options().append(true).create(true).mode(files::PRIVATE).open(&path);
-        let made =
-            fs::create_dir_all(&folder).and_then(|()| create()).and_then(|_| files::sync(&path));
-        made.with_context(|| format!("cannot keep the orders in {}", folder.display()))?;
+    ) -> anyhow::Result<Option<Store>> {
+        let network = client.network().committee().network();
+        let path =
+            std::path::absolute(self.path(connection).join(format!("{network}-{wallet}.db")))?;
+        if !path.exists() {
+            return Ok(None);
+        }
         let escaped = path.to_str().context("the outbox's path is not UTF-8")?.replace('%', "%25");
         let url = format!("sqlite:{}", escaped.replace('?', "%3F").replace('#', "%23"));
-        Ok(Store::open(&url, network, Position(0)).await?)
+        Ok(Some(Store::open(&url, network, Position(0)).await?))
     }
 }

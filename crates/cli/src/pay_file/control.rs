@@ -30,7 +30,12 @@ pub struct Control {
 
 impl Control {
     /// Fails if figures were given, and the unpaid rows have others.
-    pub fn check(&self, rows: &[Row], unpaid: &[&Row], committee: &Committee) -> anyhow::Result<()> {
+    pub fn check(
+        &self,
+        rows: &[Row],
+        unpaid: &[&Row],
+        committee: &Committee,
+    ) -> anyhow::Result<()> {
         let Some(count) = self.count else { return Ok(()) };
         let mut given = self.totals(rows, committee)?;
         given.retain(|_, it| *it > 0);
@@ -47,7 +52,11 @@ impl Control {
         Ok(())
     }
 
-    fn totals(&self, rows: &[Row], committee: &Committee) -> anyhow::Result<BTreeMap<Currency, u64>> {
+    fn totals(
+        &self,
+        rows: &[Row],
+        committee: &Committee,
+    ) -> anyhow::Result<BTreeMap<Currency, u64>> {
         let first = rows[0].leg.currency;
         let (only, mut all) = (rows.iter().all(|it| it.leg.currency == first), BTreeMap::new());
         for text in &self.total {
@@ -71,7 +80,12 @@ impl Control {
     }
 
     /// The figures that were given, or else those that the user types after a review.
-    pub fn or_ask(&self, rows: &[Row], unpaid: &[&Row], committee: &Committee) -> anyhow::Result<Self> {
+    pub fn or_ask(
+        &self,
+        rows: &[Row],
+        unpaid: &[&Row],
+        committee: &Committee,
+    ) -> anyhow::Result<Self> {
         if self.count.is_some() {
             return Ok(self.clone());
         }
@@ -80,7 +94,10 @@ impl Control {
         for Row { line, to, reference, leg, .. } in unpaid.iter().take(ROWS_SHOWN) {
             let rules = committee.currency(leg.currency).expect("it has been read");
             let amount = rules.format_amount(leg.amount);
-            output::note(format_args!("row {line}  {reference}  {amount} {}  {to}\n", leg.currency));
+            output::note(format_args!(
+                "row {line}  {reference}  {amount} {}  {to}\n",
+                leg.currency
+            ));
         }
         let more = if unpaid.len() > ROWS_SHOWN { "and more\n" } else { "" };
         output::note(format_args!("{more}\nGive the control totals; {SOURCE}.\n"));

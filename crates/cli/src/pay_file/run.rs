@@ -29,11 +29,12 @@ impl Run<'_> {
     pub fn note(&self, name: &str) -> anyhow::Result<Instruction> {
         let text = format!("pay-file run {name}");
         let reference = Reference::from_text(name).and(Reference::from_text(&text));
-        let reference =
-            reference.with_context(|| format!("--run {name:?} is no name: {}", Reference::FAULTS))?;
-        let mut rows = Vec::from_iter(self.rows.iter().map(|Row { instruction: it, leg, .. }| {
-            Digest::sha256(&codec::encode(&(it.reference, leg, &it.memo))).0
-        }));
+        let reference = reference
+            .with_context(|| format!("--run {name:?} is no name: {}", Reference::FAULTS))?;
+        let mut rows =
+            Vec::from_iter(self.rows.iter().map(|Row { instruction: it, leg, .. }| {
+                Digest::sha256(&codec::encode(&(it.reference, leg, &it.memo))).0
+            }));
         rows.sort_unstable();
         Ok(Instruction {
             wallet: self.rows[0].leg.from,
@@ -85,7 +86,9 @@ impl Run<'_> {
             true => (*line, format!("{reference} has been paid with other contents")),
             false => (
                 *line,
-                format!("{reference} was rejected with other contents, or cancelled; it needs a new reference"),
+                format!(
+                    "{reference} was rejected with other contents, or cancelled; it needs a new reference"
+                ),
             ),
         };
         report(having(Status::Conflict).map(fault).collect())?;

@@ -38,7 +38,10 @@ impl Connector {
 
     /// With a database and an outbox of this name.
     pub fn named(folder: &Folder, name: &str, options: &str) -> Self {
-        Self::start(folder, &format!("--database sqlite:{name}?mode=rwc --outbox {name}.outbox {options}"))
+        Self::start(
+            folder,
+            &format!("--database sqlite:{name}?mode=rwc --outbox {name}.outbox {options}"),
+        )
     }
 
     pub fn call(&self, path: &str, body: Option<Value>) -> (u16, Value) {
@@ -91,8 +94,9 @@ fn files_and_pays_once_across_kills(database: &str, copies: usize) {
     let _localnet = folder.localnet(1);
     let (webhook, delivered) = flaky_webhook(&runtime);
     let secret = BASE64_STANDARD.encode(SECRET);
-    let options =
-        format!("{NOTARY} --database {database} --from 1 --webhook {webhook} --webhook-secret {secret}");
+    let options = format!(
+        "{NOTARY} --database {database} --from 1 --webhook {webhook} --webhook-secret {secret}"
+    );
     let mut connectors: Vec<_> = (0..copies).map(|_| Connector::start(&folder, &options)).collect();
     let (alice, bob) = (folder.wallet(ALICE), folder.wallet(BOB).id());
     assert_eq!(connectors[0].call("watched", Some(json!({ "wallets": [bob, bob] }))).0, 200);
@@ -399,7 +403,10 @@ fn a_hold_ends_once_and_each_of_its_movements_is_filed() {
 fn a_database_that_goes_back_under_a_running_connector_costs_no_credit_and_no_second_payment() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
     let _localnet = folder.localnet(1);
-    let options = format!("--key {ALICE} --key {CAROL} --group-key {ALICE} --from 1 --database {}", postgres.url);
+    let options = format!(
+        "--key {ALICE} --key {CAROL} --group-key {ALICE} --from 1 --database {}",
+        postgres.url
+    );
     let connector = Connector::start(&folder, &options);
     let [alice, bob, carol] = [ALICE, BOB, CAROL].map(|it| folder.wallet(it).id());
     let watch = |it| assert_eq!(connector.call("watched", Some(json!({ "wallets": [it] }))).0, 200);
@@ -445,12 +452,16 @@ fn a_restore_hides_no_payment() {
         Connector::start(&folder, &format!("--key {ALICE} --database {}", postgres.url));
     assert_eq!(connector.call("payments?reference=NONE", None).0, 404);
 
-    let restore = "LOCK feed, orders, other_debits; TRUNCATE orders, other_debits; SELECT pg_sleep(60)";
-    let holder = "FROM pg_locks WHERE relation = 'other_debits'::regclass AND mode = 'AccessExclusiveLock'";
+    let restore =
+        "LOCK feed, orders, other_debits; TRUNCATE orders, other_debits; SELECT pg_sleep(60)";
+    let holder =
+        "FROM pg_locks WHERE relation = 'other_debits'::regclass AND mode = 'AccessExclusiveLock'";
     let body = json!({ "to": bob, "amount": "1", "currency": "USD" });
     std::thread::scope(|scope| {
         scope.spawn(|| postgres.ask(restore));
-        eventually("the restore has begun", || !postgres.ask(&format!("SELECT 1 {holder}")).is_empty());
+        eventually("the restore has begun", || {
+            !postgres.ask(&format!("SELECT 1 {holder}")).is_empty()
+        });
         assert_eq!(connector.order("payments", "OLD", body.clone()).1["id"], paid);
         assert_eq!(connector.order("payments", "NEW", body.clone()).1["status"], "applied");
         postgres.ask(&format!("SELECT pg_cancel_backend(pid) {holder}"));
@@ -489,7 +500,8 @@ fn a_settlement_that_has_paid_is_not_rejected_when_other_keys_of_a_policy_repeat
         run(&format!("wallet new {name}.key --for {firm}"));
     }
     run("wallet policy --key firm.recovery --keys a.key b.key c.key --threshold 2");
-    let all = ["a.key --key b.key", "c.key --key b.key", "b.key"].map(|keys| Connector::named(&folder, &keys[..1], &format!("--key {keys}")));
+    let all = ["a.key --key b.key", "c.key --key b.key", "b.key"]
+        .map(|keys| Connector::named(&folder, &keys[..1], &format!("--key {keys}")));
     let hold =
         json!({ "payment": { "to": bob, "amount": "10", "currency": "USD" }, "expires_in": "1h" });
     let ask_all = |path: &str, key, body: Value| {

@@ -35,7 +35,11 @@ fn repeat(connector: &Connector, call: &Value, is_whole: bool) {
     let [path, key] = ["path", "key"].map(|it| call[it].as_str().unwrap());
     let (status, answer) = settled(|| connector.order(path, key, call["body"].clone()));
     let found = settled(|| connector.call(&format!("payments?reference={key}"), None)).1;
-    assert_eq!((&json!(status), &answer["status"]), (&call["status"], &call["answer"]["status"]), "{key}: {answer}");
+    assert_eq!(
+        (&json!(status), &answer["status"]),
+        (&call["status"], &call["answer"]["status"]),
+        "{key}: {answer}"
+    );
     assert_eq!(found["status"], call["found"]["status"], "{key}");
     if status == 200 && (is_whole || answer["status"] == "applied") {
         assert_eq!((&answer, &found), (&call["answer"], &call["found"]), "{key}");
@@ -53,21 +57,37 @@ fn restore(folder: &Folder) -> Postgres {
 fn kill_again_and_again(folder: &Folder, arguments: &str) {
     for step in 1..=16 {
         let mut command = folder.command(arguments);
-        let _process = Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        let _process =
+            Process(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
         std::thread::sleep(Duration::from_millis(2 * step * step));
     }
 }
 
 fn the_connector_answers_as_before(folder: &Folder, name: &str, database: &str) {
     let (calls, before) = (calls(folder, name), balance(folder));
-    let options = format!("--key {ALICE} --key {CAROL} --group-key {BOB} --trust-wal --outbox {name} {database}");
-    kill_again_and_again(folder, &format!("connect --api-token {TOKEN} --listen 127.0.0.1:0 {options}"));
+    let options = format!(
+        "--key {ALICE} --key {CAROL} --group-key {BOB} --trust-wal --outbox {name} {database}"
+    );
+    kill_again_and_again(
+        folder,
+        &format!("connect --api-token {TOKEN} --listen 127.0.0.1:0 {options}"),
+    );
     let connector = Connector::start(folder, &options);
     calls.iter().for_each(|it| repeat(&connector, it, true));
-    assert!(connector.call("watched/unproven", None).1.to_string().contains(&folder.wallet(BOB).id().to_string()));
+    assert!(
+        connector
+            .call("watched/unproven", None)
+            .1
+            .to_string()
+            .contains(&folder.wallet(BOB).id().to_string())
+    );
 
     // The group wallet's book has them now, also for a copy that lacks Carol and every file.
-    let new = Connector::named(folder, &format!("new-{name}"), &format!("--key {ALICE} --group-key {BOB}"));
+    let new = Connector::named(
+        folder,
+        &format!("new-{name}"),
+        &format!("--key {ALICE} --group-key {BOB}"),
+    );
     let carol = json!(folder.wallet(CAROL).id());
     for call in &calls {
         match call["body"]["from"] == carol {
@@ -82,8 +102,10 @@ fn the_connector_answers_as_before(folder: &Folder, name: &str, database: &str) 
 }
 
 fn pay_file_answers_as_before(folder: &Folder, name: &str) {
-    let (arguments, before) =
-        (format!("--json pay-file {name}.csv --from {ALICE} --run {name} --results out.csv"), balance(folder));
+    let (arguments, before) = (
+        format!("--json pay-file {name}.csv --from {ALICE} --run {name} --results out.csv"),
+        balance(folder),
+    );
     kill_again_and_again(folder, &arguments);
     folder.run(&arguments).json(3);
     assert_eq!(folder.read("out.csv"), folder.read(&format!("{name}-results.csv")));

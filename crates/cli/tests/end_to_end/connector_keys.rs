@@ -68,7 +68,10 @@ fn paid_by_one_wallet_and_by_two(was_alone_first: bool) -> u64 {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [common, other] = &wallets(&folder);
-    let (alone, both) = (start(&folder, &[common], ""), start(&folder, &[common, other], &format!("--group-key {common}")));
+    let (alone, both) = (
+        start(&folder, &[common], ""),
+        start(&folder, &[common, other], &format!("--group-key {common}")),
+    );
     if was_alone_first {
         assert_eq!(alone.order("payments", "FIRST", payment(&folder, common)).0, 200);
     }
@@ -133,7 +136,10 @@ fn also_if_the_two_copies_have_no_wallet_in_common() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [one, other] = &wallets(&folder);
-    assert_eq!(start(&folder, &[one], GROUP).order("payments", "INV-42", payment(&folder, one)).0, 200);
+    assert_eq!(
+        start(&folder, &[one], GROUP).order("payments", "INV-42", payment(&folder, one)).0,
+        200
+    );
     let copy = start(&folder, &[other], GROUP);
     assert_eq!(copy.order("payments", "INV-42", payment(&folder, other)).0, 409);
     assert_eq!(copy.call("payments?reference=INV-42", None).1["status"], "applied");
@@ -212,7 +218,10 @@ fn wallets_of_two_groups_pay_together_only_with_a_given_key() {
     let _localnet = folder.localnet(1);
     let [one, other] = &wallets(&folder);
     for (wallet, key) in [(one, "ONE"), (other, "OTHER")] {
-        assert_eq!(start(&folder, &[wallet], "").order("payments", key, payment(&folder, wallet)).0, 200);
+        assert_eq!(
+            start(&folder, &[wallet], "").order("payments", key, payment(&folder, wallet)).0,
+            200
+        );
     }
     let errors = refusal(&folder, &format!("--key {one} --key {other}"), &[]);
     assert!(errors.contains("--group-key") && errors.contains("--keys-per-wallet"), "{errors}");

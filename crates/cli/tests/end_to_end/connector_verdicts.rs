@@ -31,7 +31,8 @@ fn a_request_that_is_corrected_after_a_422_is_paid() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     folder.run("--json wallet new new.key").json(0);
-    let connector = Connector::start(&folder, &format!("--key new.key --key {ALICE} --group-key {ALICE}"));
+    let connector =
+        Connector::start(&folder, &format!("--key new.key --key {ALICE} --group-key {ALICE}"));
     let answers =
         ["new.key", ALICE].map(|it| connector.order("payments", "A", payment(&folder, it)).0);
     assert_eq!(answers, [422, 200]);

@@ -24,7 +24,11 @@ fn nothing_is_denied_without_proof() {
         let runs = [
             folder.run(&format!("hold-status {id}")),
             folder.run(&format!("send --from {ALICE} --to {BOB} --amount 1 --currency EUR")),
-            pay(&folder, "to,amount,reference\n@,1,A", "--currency EUR --run A --count 1 --total 1"),
+            pay(
+                &folder,
+                "to,amount,reference\n@,1,A",
+                "--currency EUR --run A --count 1 --total 1",
+            ),
         ];
         (statuses.map(|it| it.0), runs.map(|it| it.code))
     };

@@ -150,8 +150,10 @@ fn a_feed_stops_where_the_log_has_gone_back_and_then_files_every_new_credit() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
     let (localnet, go_back) = network_that_can_go_back(&folder);
     let receivers = [0, 1].map(|_| Receiver::taking(usize::MAX));
-    let options = [(0, postgres.url.as_str()), (1, "sqlite:stopped?mode=rwc")]
-        .map(|(index, url)| format!("--from 1 {NOTARY} --database {url} {}", receivers[index].options));
+    let options =
+        [(0, postgres.url.as_str()), (1, "sqlite:stopped?mode=rwc")].map(|(index, url)| {
+            format!("--from 1 {NOTARY} --database {url} {}", receivers[index].options)
+        });
     let [running, stopped] = options.each_ref().map(|it| watching_bob(&folder, it));
     pay(&folder, BOB, "1");
     pay(&folder, BOB, "2");
@@ -372,7 +374,8 @@ fn a_database_that_is_restored_or_lost_gets_its_watched_wallets_back() {
 #[test]
 fn also_one_that_was_watched_from_before_the_feeds_beginning() {
     let folder = Folder::new();
-    let (_localnet, connector) = (folder.localnet(1), Connector::start(&folder, &format!("--from 1 {NOTARY}")));
+    let (_localnet, connector) =
+        (folder.localnet(1), Connector::start(&folder, &format!("--from 1 {NOTARY}")));
     let body = json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
     drop(connector);
@@ -448,7 +451,10 @@ fn no_feed_stops_for_the_calls_of_another_in_the_same_place() {
     // Each later call is newer than the first one's secret, by whatever its estimate of the time was off.
     std::thread::sleep(std::time::Duration::from_secs(2));
     watch(&folder, &Connector::start(&folder, &format!("--from 1 {NOTARY}")), CAROL);
-    shell(&folder, "rm connector.db* localnet/watched-*; mv first/watched-* localnet; mv first/* .");
+    shell(
+        &folder,
+        "rm connector.db* localnet/watched-*; mv first/watched-* localnet; mv first/* .",
+    );
     pay(&folder, BOB, "2");
     wait_for(&Connector::start(&folder, NOTARY), &["1.00", "2.00"]);
 }
@@ -498,7 +504,10 @@ fn readers_are_told_if_a_wallet_is_put_back_after_they_have_passed_its_credit() 
 fn nothing_is_filed_or_served_while_a_restore_fills_the_movements() {
     let (folder, postgres, receiver) = (Folder::new(), Postgres::start(), Receiver::taking(0));
     let _localnet = folder.localnet(1);
-    let connector = watching_bob(&folder, &format!("--from 1 --database {} {}", postgres.url, receiver.options));
+    let connector = watching_bob(
+        &folder,
+        &format!("--from 1 --database {} {}", postgres.url, receiver.options),
+    );
     pay(&folder, BOB, "1");
     wait_for(&connector, &["1.00"]);
     postgres.ask("CREATE TABLE backup AS TABLE movements; TRUNCATE movements; ALTER TABLE movements DROP CONSTRAINT movements_pkey");
@@ -529,7 +538,10 @@ fn each_webhook_of_a_shared_database_gets_every_credit() {
     let _localnet = folder.localnet(1);
     let [up, down] = [usize::MAX, 0].map(Receiver::taking);
     let connectors = [&up, &down].map(|it| {
-        Connector::start(&folder, &format!("--from 1 {NOTARY} --database {} {}", postgres.url, it.options))
+        Connector::start(
+            &folder,
+            &format!("--from 1 {NOTARY} --database {} {}", postgres.url, it.options),
+        )
     });
     watch(&folder, &connectors[0], BOB);
     pay(&folder, BOB, "1");
@@ -571,7 +583,8 @@ fn among_several_payees_only_the_one_that_the_memo_names_has_the_customer() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let middle = "localnet/wallets/provider.key";
-    let connector = Connector::start(&folder, &format!("--from 1 {}", watching(&folder, &[middle, CAROL])));
+    let connector =
+        Connector::start(&folder, &format!("--from 1 {}", watching(&folder, &[middle, CAROL])));
     // Alice pays 9 USD to the wallet in the middle. Then: who pays Carol what, and who the payee is.
     for (payer, amounts, payee) in [
         (middle, &["2 MXN"][..], CAROL),
@@ -669,7 +682,8 @@ fn a_migration_does_not_read_all_movements_for_each_idle_wallet() {
         step("1")
     ));
     let count = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables WHERE relname = 'movements'";
-    let read = postgres.ask(&format!("; {} {count}", ["../postgres", "13", "14"].map(step).concat()));
+    let read =
+        postgres.ask(&format!("; {} {count}", ["../postgres", "13", "14"].map(step).concat()));
     assert!(read.lines().last().unwrap().parse::<u64>().unwrap() < 30_000, "{read}");
     assert_eq!(postgres.ask("SELECT DISTINCT since FROM watched"), "1\n");
 }
@@ -777,7 +791,8 @@ fn a_database_of_b1e7e849_carries_on() {
 fn a_log_of_b1e7e849_is_not_laid_over_a_file_without_the_operators_word() {
     let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
     let _localnet = folder.localnet(4);
-    let files = || ["connector.db", "connector.db-wal"].map(|it| std::fs::read(folder.path(it)).unwrap());
+    let files =
+        || ["connector.db", "connector.db-wal"].map(|it| std::fs::read(folder.path(it)).unwrap());
     let before = files();
     let errors = refusal(&folder, "", &[]);
     assert!(errors.contains("connector.db-wal") && errors.contains("--trust-wal"), "{errors}");
@@ -790,7 +805,8 @@ fn a_log_of_b1e7e849_is_not_laid_over_a_file_without_the_operators_word() {
 #[test]
 fn a_feed_that_goes_back_files_nothing_from_before_an_old_wallet_was_watched() {
     let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
-    let (_localnet, connector) = (folder.localnet(4), upgraded(&folder, &format!("--trust-wal {NOTARY}")));
+    let (_localnet, connector) =
+        (folder.localnet(4), upgraded(&folder, &format!("--trust-wal {NOTARY}")));
     let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 0 });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
     pay(&folder, BOB, "3");

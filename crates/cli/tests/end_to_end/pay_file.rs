@@ -40,7 +40,8 @@ fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
     assert_eq!(results.matches(",0.01,USD,applied,,").count(), 602);
     assert!(results.contains("\n3,'=1+1;'-A,"));
     let changed = text.replace("0.01,000009", "0.02,000009") + "@,1,NEW";
-    pay(&folder, &changed, "--outbox lost --run B").assert_fails_with("row 10: 000009 has been paid with");
+    pay(&folder, &changed, "--outbox lost --run B")
+        .assert_fails_with("row 10: 000009 has been paid with");
     assert_eq!(pay(&folder, &text, "--outbox new --run A").json(0)["paid_before"], 602);
     assert_eq!(folder.read("out.csv"), results);
 
@@ -50,14 +51,19 @@ fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
     folder
         .run(&format!("--json send --from {ALICE} --to {BOB} --amount 0.01 --reference 000007"))
         .json(0);
-    assert_eq!(pay(&folder, "to,amount,reference\n@,0.01,000007 ", "--run B").json(0)["paid_before"], 1);
+    assert_eq!(
+        pay(&folder, "to,amount,reference\n@,0.01,000007 ", "--run B").json(0)["paid_before"],
+        1
+    );
     assert_eq!(balance(&folder), before + 602);
 
     let stranger = tidewater_protocol::WalletKey::from_seed(&[9; 32]).id();
     let text = format!("to,amount,reference\n{stranger},0.01,A\n@,1,B");
     assert_eq!(pay(&folder, &text, "--run C --count 2 --total 1.01").json(3)["applied"], 1);
     assert!(folder.read("out.csv").contains("rejected,below_reserve"));
-    folder.run(&arguments("--run C").replace("out.csv", "pay.csv")).assert_fails_with("something else");
+    folder
+        .run(&arguments("--run C").replace("out.csv", "pay.csv"))
+        .assert_fails_with("something else");
 
     drop(localnet);
     for options in ["--run C", "--run C --outbox newer"] {

@@ -57,7 +57,8 @@ fn no_respelling_is_paid_again() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let pairs = include_str!("respellings.txt").lines().map(|it| it.split_once(" > ").unwrap());
-    let rows = |all: &[&str]| file(&Vec::from_iter(all.iter().map(|it| format!("1,\"{it}\""))).join("|"));
+    let rows =
+        |all: &[&str]| file(&Vec::from_iter(all.iter().map(|it| format!("1,\"{it}\""))).join("|"));
     let paid = Vec::from_iter(BTreeSet::from_iter(pairs.clone().map(|it| it.0)));
     pay(&folder, &rows(&paid), &format!("--run A --count {0} --total {0}", paid.len())).json(0);
     let before = balance(&folder);
@@ -77,7 +78,8 @@ fn nor_is_that_of_a_settled_hold() {
     let hold = folder.run(&format!("--json hold --from {ALICE} --to {BOB} {terms}")).json(0);
     folder.run(&format!("--json settle {} --key {ALICE}", hold["id"].as_str().unwrap())).json(0);
     let before = balance(&folder);
-    pay(&folder, &file("1,777|2,NEW"), "--run A --count 1 --total 2").assert_fails_with("unpaid rows");
+    pay(&folder, &file("1,777|2,NEW"), "--run A --count 1 --total 2")
+        .assert_fails_with("unpaid rows");
     assert_eq!(balance(&folder), before);
 }
 
@@ -99,7 +101,10 @@ fn each_currency_has_its_own_total() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let text = "to,amount,reference,currency\n@,1,A,USD\n@,2,B,MXN\n@,4,C,USD";
-    folder.write("pay.csv", text.replace('@', &folder.wallet("localnet/wallets/provider.key").id().to_string()));
+    folder.write(
+        "pay.csv",
+        text.replace('@', &folder.wallet("localnet/wallets/provider.key").id().to_string()),
+    );
     let run = |totals: &str| {
         let words = "pay-file pay.csv --from localnet/wallets/provider.key --results out.csv";
         folder.run(&format!("--json {words} --run A --count 3 --total {totals}"))
@@ -127,8 +132,22 @@ fn at_a_terminal_it_shows_the_unpaid_rows_and_asks_for_the_totals() {
         let script = "import os, pty, subprocess, sys; keys, terminal = pty.openpty(); \
             os.write(keys, sys.argv[1].encode()); sys.exit(subprocess.call(sys.argv[2:], stdin=terminal))";
         let mut python = Command::new("python3");
-        python.current_dir(folder.path("")).args(["-c", script, answers, env!("CARGO_BIN_EXE_tidewater")]);
-        Finished::of(python.args(["pay-file", "pay.csv", "--from", ALICE, "--results", "out.csv", "--run", "A"]))
+        python.current_dir(folder.path("")).args([
+            "-c",
+            script,
+            answers,
+            env!("CARGO_BIN_EXE_tidewater"),
+        ]);
+        Finished::of(python.args([
+            "pay-file",
+            "pay.csv",
+            "--from",
+            ALICE,
+            "--results",
+            "out.csv",
+            "--run",
+            "A",
+        ]))
     };
     let refusal = typing("2\n3.50\n");
     refusal.assert_fails_with("row 3  INV-B  2.50 USD");
@@ -180,7 +199,9 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let before = balance(&folder);
-    let run = |text, total| pay(&folder, text, &format!("--ignore note --run A --count 1 --total {total}"));
+    let run = |text, total| {
+        pay(&folder, text, &format!("--ignore note --run A --count 1 --total {total}"))
+    };
     for (text, meant) in [
         ("to,amount,reference,memo\n@,1,250.00,INV-1", "1250"),
         ("to,amount,reference,memo\n@,12,50,INV-2", "12.50"),
@@ -266,7 +287,8 @@ fn an_open_quote_joins_no_rows_in_any_order_of_columns() {
     ] {
         run(text).assert_fails_with("row 2: a quote that is not closed");
     }
-    run("to,reference,amount,memo\n@,\"INV-1,\"950.00\",\"4711\"").assert_fails_with("row 2: it has 3 cells");
+    run("to,reference,amount,memo\n@,\"INV-1,\"950.00\",\"4711\"")
+        .assert_fails_with("row 2: it has 3 cells");
     let sound = "reference,amount,to,name,memo\nA,6.00,@,\" Bob, \"\"Ltd\"\"\n1, High St \" ,@";
     assert_eq!(run(sound).json(0)["total"]["USD"], "6.00");
 }
@@ -278,14 +300,17 @@ fn the_reserves_cover_no_row_and_a_dry_run_names_what_was_rejected() {
     new_payee(&folder, 0);
     let (bob, before) = (folder.wallet(BOB).id(), balance(&folder));
     folder.write("0.csv", format!("to,amount,reference\n{bob},2.50,A\n{bob},2.50,B"));
-    folder.run("pay-file 0.csv --from 0.key --results out.csv --run A --count 2 --total 5").assert_fails_with("keep 1.00");
+    folder
+        .run("pay-file 0.csv --from 0.key --results out.csv --run A --count 2 --total 5")
+        .assert_fails_with("keep 1.00");
     assert_eq!(balance(&folder), before);
 
     let stranger = tidewater_protocol::WalletKey::from_seed(&[9; 32]).id();
     let text = format!("to,amount,reference\n{stranger},0.01,A");
     pay(&folder, &text, "--run A --count 1 --total 0.01").json(3);
     assert_eq!(pay(&folder, &text, "--dry-run").json(0)["rejected_before"][0], 2);
-    pay(&folder, &text.replace("0.01", "5"), "--run B --count 1 --total 5").assert_fails_with("A was rejected");
+    pay(&folder, &text.replace("0.01", "5"), "--run B --count 1 --total 5")
+        .assert_fails_with("A was rejected");
 }
 
 #[test]
@@ -293,7 +318,10 @@ fn a_full_disk_leaves_a_paid_file_not_known() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     pay(&folder, &file("1,INV-1"), "--run A --count 1 --total 1").json(0);
-    assert_eq!(folder.run(&format!("pay-file pay.csv --from {ALICE} --run A --results /dev/full")).code, 6);
+    assert_eq!(
+        folder.run(&format!("pay-file pay.csv --from {ALICE} --run A --results /dev/full")).code,
+        6
+    );
 }
 
 #[test]

@@ -129,10 +129,8 @@ async fn pay(
     headers: HeaderMap,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Payment>, Problem> {
-    let instruction = body?
-        .0
-        .instruction(&payer, Key::of(&headers)?, |legs| Action::Pay { legs })
-        .await?;
+    let instruction =
+        body?.0.instruction(&payer, Key::of(&headers)?, |legs| Action::Pay { legs }).await?;
     answer(payer.start(instruction).await.await)
 }
 

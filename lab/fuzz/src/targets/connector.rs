@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::LazyLock;
 
 use tidewater_client::{Client, ClientConfig, Network};
-use tidewater_connector::{Connector, Payer, Store, Watchlist};
+use tidewater_connector::{Connector, Payer, PayerOptions, Store, Watchlist};
 use tidewater_protocol::{Digest, Position};
 use tidewater_testkit::wallet_key;
 use tokio::net::TcpListener;
@@ -26,8 +26,8 @@ async fn start(validator: &Running) -> SocketAddr {
     let client = Client::new(network, ClientConfig::of(genesis)).expect("it is sound");
     let url = format!("sqlite:{}/connector.db?mode=rwc", validator.folder.path().display());
     let store = Store::open(&url, genesis.network(), Position(0)).await.expect("there is room");
-    let payer = Payer::new(client, store.clone(), vec![(key.id(), key.into())], Default::default())
-        .expect("it signs");
+    let options = PayerOptions { folder: validator.folder.path().into(), ..Default::default() };
+    let payer = Payer::new(client, vec![(key.id(), key.into())], options).expect("it signs");
     let port = TcpListener::bind("127.0.0.1:0").await.expect("a free port");
     let address = port.local_addr().expect("it is bound");
     let beside = validator.folder.path().join("connector.db");
@@ -51,6 +51,8 @@ pub fn examples() -> Vec<Vec<u8>> {
         format!("POST /v1/holds/{id}/settle\nINV-4\n{{\"amount\":\"1\",\"secret\":\"{secret}\"}}"),
         format!("POST /v1/holds/{id}/release\nINV-5\n{{}}"),
         format!("POST /v1/watched\n\n{{\"wallets\":[\"{to}\"]}}"),
+        "POST /v1/watched\n\n{\"wallets\":[],\"from\":0,\"acknowledge\":0}".into(),
+        "POST /v1/payments/cancel\nINV-6\n{}".into(),
         format!("GET /v1/receipts/{id}"),
         "GET /v1/payments?reference=INV-1".into(),
         "GET /v1/movements?after=9223372036854775807&reference=INV-1".into(),

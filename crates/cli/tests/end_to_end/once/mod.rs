@@ -1,6 +1,7 @@
 //! Runs the scenarios of `sdk/once.json`, which `sdk/once.md` explains, through any [`Program`].
 
 mod command;
+mod connector;
 mod files;
 mod scenario;
 mod sdk;
