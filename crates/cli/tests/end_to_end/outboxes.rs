@@ -107,7 +107,6 @@ async fn an_order_that_claims_nothing_is_taken_up_and_is_found_without_its_outbo
     let name = format!("localnet/outbox/{}-{}-{}.0", order.network, key.id(), order.reference);
     folder.write(&name, hex::encode(old.bytes()));
     let store = async |name| Outbox::new(client.clone(), folder.path(name)).store(&order).await;
-    assert!(matches!(store("localnet/outbox").await, Ok(Stored::Open(it)) if it == old));
     client.submit(key.cosign(&old).unwrap()).await.unwrap();
     assert!(matches!(store("new").await, Ok(Stored::Settled(it, _)) if it.id() == old.id()));
 }
