@@ -10,12 +10,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BookEntry, Digest, Head, Height, Reference, Timestamp, codec};
+use tidewater_protocol::{BookEntry, Digest, Head, Height, Position, Reference, Timestamp, codec};
 
 use super::index::{Index, precedence};
 use super::run::RunName;
+use crate::reads::EarlierDebit;
 
 const MANIFEST: &str = "manifest";
+/// More than any position.
+const LAST_RANK: u64 = 1 << 60;
 /// A run that no manifest has named for so long was left by a process that was killed.
 const ORPHAN_AGE: Duration = Duration::from_hours(6);
 
@@ -24,7 +27,7 @@ const ORPHAN_AGE: Duration = Duration::from_hours(6);
 pub(super) struct Copy {
     pub reach: Reach,
     pub entries: Index,
-    /// The debits for which the opening entries stand, as entries.
+    /// The debits for which the opening entries stand, as [ranked](Self::ranked) entries.
     pub earlier: Index,
 }
 
@@ -55,10 +58,22 @@ impl Copy {
         Self { reach, entries: Index::default(), earlier: Index::default() }
     }
 
+    /// An earlier outbox did not see a fee that had just been sent under its reference, and called its
+    /// own payment applied. So its debits rank before all others, as they did then.
+    pub fn ranked(debit: EarlierDebit) -> BookEntry {
+        moved(debit.entry, |position| position + if debit.is_from_outbox { 0 } else { LAST_RANK })
+    }
+
     /// The entry that answers for the key. An error means that the copy is damaged.
     pub fn get(&self, key: Reference) -> io::Result<Option<BookEntry>> {
-        Ok(self.earlier.get(key)?.into_iter().chain(self.entries.get(key)?).min_by_key(precedence))
+        let earlier = self.earlier.get(key)?.map(|it| moved(it, |position| position % LAST_RANK));
+        Ok(earlier.into_iter().chain(self.entries.get(key)?).min_by_key(precedence))
     }
+}
+
+fn moved(entry: BookEntry, to: impl Fn(u64) -> u64) -> BookEntry {
+    let key = entry.key().expect("a debit has a key");
+    BookEntry::new(key, Position(to(entry.position().0)), entry.is_paid())
 }
 
 /// Where the copy of one book is kept.

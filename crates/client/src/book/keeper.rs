@@ -178,6 +178,7 @@ impl Keeper {
                         .await?
                 }
             };
+            let debits = debits.into_iter().map(Copy::ranked).collect();
             copy.earlier = self.add(copy.earlier.clone(), debits).await?;
         }
         if !openings.is_empty() {

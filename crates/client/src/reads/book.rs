@@ -22,6 +22,13 @@ const PAGE_DEBITS: u64 = 200;
 
 type Account = (WalletId, Currency);
 
+/// A debit from before a book's opening.
+pub(crate) struct EarlierDebit {
+    pub entry: BookEntry,
+    /// Whether it has the deadline by which an earlier outbox claimed its reference.
+    pub is_from_outbox: bool,
+}
+
 /// A proven head, from which older entries can be read.
 #[derive(Clone, Copy)]
 pub(crate) struct BookCursor {
@@ -131,7 +138,7 @@ impl Client {
         (wallet, currency): Account,
         positions: RangeInclusive<Position>,
         count: u64,
-    ) -> Result<Vec<BookEntry>, ReadError> {
+    ) -> Result<Vec<EarlierDebit>, ReadError> {
         let positions = &positions;
         self.from_anyone(|validator, verified| async move {
             let (mut entries, mut left, mut cursor) = (Vec::new(), count, Some(*positions.end()));
@@ -158,7 +165,7 @@ impl Client {
         (wallet, currency): Account,
         since: Timestamp,
         until: Position,
-    ) -> Result<Vec<BookEntry>, ReadError> {
+    ) -> Result<Vec<EarlierDebit>, ReadError> {
         let end = self.confirmed_debit_count(wallet, currency).await?.into();
         let keep = |it: LogRecord| entry_of(wallet, &it).filter(|_| it.position <= until);
         self.history(Start::Since(since), end, keep).await
@@ -182,12 +189,14 @@ impl Client {
     }
 }
 
-fn entry_of(wallet: WalletId, record: &LogRecord) -> Option<BookEntry> {
-    earlier_entry(wallet, &record.transfer, record.position, record.outcome)
+fn entry_of(wallet: WalletId, record: &LogRecord) -> Option<EarlierDebit> {
+    let entry = earlier_entry(wallet, &record.transfer, record.position, record.outcome)?;
+    Some(EarlierDebit { entry, is_from_outbox: record.transfer.deadline().payer_count().is_some() })
 }
 
 /// What a debit from before the book's opening stands for. The end of a hold uses up a key only if an
-/// outbox of this wallet has made it, which its deadline shows.
+/// outbox of this wallet has made it, which its deadline shows. Any claim is another payer's, since
+/// the wallet's own would have opened its book.
 pub(crate) fn earlier_entry(
     wallet: WalletId,
     debit: &Transfer,
@@ -198,6 +207,6 @@ pub(crate) fn earlier_entry(
         && !debit.needs_books()
         && debit.deadline().payer_count().is_some()
         && debit.signers().any(|it| it.wallet == wallet);
-    (debit.is_paid_by(wallet) || is_own_ending)
+    (debit.claims().next().is_none() && (debit.is_paid_by(wallet) || is_own_ending))
         .then(|| BookEntry::new(debit.reference(), position, outcome == Outcome::Applied))
 }

@@ -21,7 +21,7 @@ use tidewater_protocol::{
 use tidewater_rpc::{LogQuery, LogRecord, Lookup};
 
 pub use self::absence::NotInLog;
-pub(crate) use self::book::{BookCursor, earlier_entry};
+pub(crate) use self::book::{BookCursor, EarlierDebit, earlier_entry};
 pub use self::follower::{Bookmark, Follower};
 use self::hedged::HedgedRead;
 pub(crate) use self::history::Start;
