@@ -25,7 +25,9 @@ pub(crate) enum CallError {
         it a --key or --group-key that has an account, or list the wallets in --watch FILE"
     )]
     NoKey,
-    #[error("the ledger has not taken the note of this call: {0}")]
+    #[error(
+        "the ledger has not taken the note of this call, which needs a key with an account: {0}"
+    )]
     Refused(String),
     #[error("the ledger has no note of this call yet: {0}; repeat the call")]
     Open(String),

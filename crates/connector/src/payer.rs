@@ -273,9 +273,11 @@ impl Payer {
 
     /// Why the newest known epoch cannot take the order.
     fn fault(&self, order: &Order) -> Option<String> {
+        // Only the outbox gives a note its claim.
+        let action = Some(&order.action).filter(|it| **it != Action::Note)?;
         let committee = self.client.network().committee();
-        let order = (order.action != Action::Note).then(|| tidewater_client::unsigned(order))?;
-        order.and_then(|it| it.check_fields(&committee)).err().map(|it| it.to_string())
+        let validity = action.check(&order.signers, order.deadline.not_claiming(), &committee);
+        validity.and_then(|()| order.unsigned()).err().map(|it| it.to_string())
     }
 
     async fn pay(

@@ -188,6 +188,12 @@ impl Header {
                 || cells.iter().all(|it| is_payee(it) || !has_payee(it)),
             "a quote that is not closed hides the next row"
         );
+        // Only quotes let a separator into a cell, and sound ones enclose all of that cell.
+        let mut quoted = cells.iter().filter(|it| it.contains(self.separator as char));
+        ensure!(
+            quoted.all(|it| typed.contains(&it.replace('"', "\"\""))),
+            "a quote that is not closed joins two cells"
+        );
         Ok(())
     }
 

@@ -51,7 +51,7 @@ fn a_rejected_key_stays_rejected_without_the_database() {
         pay(
             &folder,
             &format!("to,amount,reference\n{payee},0.01,ROW"),
-            &format!("--outbox {name} --run A --count 1 --total 0.01"),
+            &format!("--outbox {name}.outbox --run A --count 1 --total 0.01"),
         )
         .json(3);
         folder.run(&format!("--json send --from {ALICE} --to new.key --amount 5")).json(0);

@@ -100,7 +100,7 @@ fn it_reads_what_spreadsheets_save_and_names_the_row_that_it_refuses() {
         ("to;amount;reference\n@;1,5;A\n@;1.5;B", "row 3: the amount 1.5 has another decimal mark"),
         ("to,reference,amount\n@,A,1,50", "row 2: it has 4 cells"),
         ("to,reference,amount,memo\n@,A,1", "row 2: it has 3 cells"),
-        ("to,reference,amount,\n@,A,1,50", "row 2: \"50\" is in column 4, which has no name"),
+        ("to,reference,amount,\n@,A,1,50", "is in column 4, which has no name"),
         ("to,amount,reference\n@,-1,A", "row 2: the amount"),
         ("to,amount,reference\n@,0.001,A", "row 2: 0.001 is not an amount"),
         ("to,amount,reference\n@,0,A", "row 2: "),

@@ -280,6 +280,7 @@ fn an_open_quote_joins_no_rows_in_any_order_of_columns() {
     for text in [
         "reference,amount,name,to\nA,5000.00,\"Bob Ltd,@\nB,6.00,\"Carol\",@",
         "name,to,amount,reference\n\"Bob Ltd,@,5000.00,A\n\"Carol\",@,6.00,B",
+        "to,reference,amount,memo\n@,\"INV-1,\"950.00\",\"4711\"",
         "reference,amount,name,to\nA,5000.00,\"Bob Ltd,\nB,6.00,\"Carol\",@",
         "reference;amount;memo;to\nA;5000;\";@\nB;6;\";@",
         "to,amount,reference,memo\n@,5000,A,\"\n@,6,B,\"",
@@ -287,8 +288,6 @@ fn an_open_quote_joins_no_rows_in_any_order_of_columns() {
     ] {
         run(text).assert_fails_with("row 2: a quote that is not closed");
     }
-    run("to,reference,amount,memo\n@,\"INV-1,\"950.00\",\"4711\"")
-        .assert_fails_with("row 2: it has 3 cells");
     let sound = "reference,amount,to,name,memo\nA,6.00,@,\" Bob, \"\"Ltd\"\"\n1, High St \" ,@";
     assert_eq!(run(sound).json(0)["total"]["USD"], "6.00");
 }
