@@ -15,6 +15,7 @@ from .actions import (
     HoldTerms,
     Leg,
     NoPolicy,
+    Note,
     Pay,
     Policy,
     RecoveryKey,
@@ -27,7 +28,7 @@ from .configuration import Currency
 from .endpoint import Endpoint
 from .epochs import Epochs
 from .errors import (
-    Contested,
+    Cancelled,
     Expired,
     Forbidden,
     Forgery,
@@ -46,16 +47,16 @@ from .genesis import Genesis
 from .outbox import Outbox
 from .proofs import Balance, HoldStatus, Outcome, Receipt, Record, Settings
 from .statement import Line, Statement
-from .transfer import Order, Party, Signer, Transfer, TransferId, reference
+from .transfer import Order, Party, Signer, Transfer, TransferId, reference, reference_text
 from .wallet import CommandSigner, Wallet
 
 __all__ = [
     "Balance",
+    "Cancelled",
     "Change",
     "Client",
     "CommandSigner",
     "Consent",
-    "Contested",
     "Currency",
     "DailyLimit",
     "Endpoint",
@@ -76,6 +77,7 @@ __all__ = [
     "NeedsRenewal",
     "NoPolicy",
     "NoReceipt",
+    "Note",
     "Order",
     "Outbox",
     "Outcome",
@@ -103,4 +105,5 @@ __all__ = [
     "address",
     "address_bytes",
     "reference",
+    "reference_text",
 ]

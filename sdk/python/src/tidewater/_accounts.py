@@ -17,10 +17,10 @@ from .configuration import Currency
 from .endpoint import Connection
 from .epochs import MAX_AGE_S
 from .errors import InvalidProof, Unavailable
-from .proofs import Balance, DebitCount, FreezeStatus, HoldStatus, Settings, Supply
+from .proofs import Balance, BookStatus, DebitCount, FreezeStatus, HoldStatus, Settings, Supply
 
 T = TypeVar("T", Balance, Settings)
-S = TypeVar("S", Balance, Settings, HoldStatus)
+S = TypeVar("S", Balance, Settings, HoldStatus, BookStatus)
 
 _QUERIES = {
     Balance: "balance?",
@@ -55,6 +55,10 @@ class Accounts:
         path, read = f"holds/{id.hex()}?", partial(HoldStatus.read, id)
         return self._recent(currency, lambda height: self._confirm(path, height, "", read))
 
+    def book_status(self, wallet: str) -> BookStatus:
+        path, read = f"wallets/{wallet}/book?", partial(BookStatus.read, wallet)
+        return self._recent(self._any_currency(), lambda it: self._confirm(path, it, "", read))
+
     def _recent(self, currency: str, confirm_at: Callable[[int], S]) -> S:
         latest = self.path(NOBODY, currency) + "balance"
         height = self.roster.in_newest_epoch(partial(self._present_height, latest))
@@ -72,8 +76,11 @@ class Accounts:
 
     def _block_time_s(self) -> float:
         """Any balance shows the time of its block."""
+        return self.recent(Balance, NOBODY, self._any_currency()).timestamp_us / 1e6
+
+    def _any_currency(self) -> str:
         for it in self.roster.epochs.newest.currencies.values():
-            return self.recent(Balance, NOBODY, it.code).timestamp_us / 1e6
+            return it.code
         raise Unavailable("the network has no currency")
 
     def confirm(self, kind: type[T], wallet: str, currency: str, height: int, more: str = "") -> T:
@@ -107,11 +114,12 @@ class Accounts:
     def _note(self, value: object, shares: dict[str, bytes]) -> None:
         """Takes each confirmed answer, with its signatures by member."""
 
-    def leads_to(self, height: int, timestamp_us: int, present: Balance) -> bool:
+    def leads_to(self, height: int, timestamp_us: int, present: Balance | BookStatus) -> bool:
         """Whether the log has this block, by the signatures of f+1 validators."""
         if height >= present.height and timestamp_us <= present.timestamp_us:
             return (height, timestamp_us) == (present.height, present.timestamp_us)
-        return self.confirm(Balance, NOBODY, present.currency, height).timestamp_us == timestamp_us
+        block = self.confirm(Balance, NOBODY, self._any_currency(), height)
+        return block.timestamp_us == timestamp_us
 
     def closing_height(self, currency: str, until_us: int) -> int:
         """A height from which on f+1 validators know no block that is dated before `until_us`."""

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from ._accounts import Accounts
-from ._finality import debited_accounts
+from ._deadline_claims import debited_accounts
 from ._pace import Race
 from .endpoint import Connection
 from .errors import InvalidProof, Unavailable
@@ -42,11 +42,17 @@ class History(Generic[T]):
     """It gives what `keep` takes of each record. Up to a debit count, it reads debits alone."""
 
     def __init__(
-        self, accounts: Accounts, closing: Balance, keep: Callable[[Record], T | None]
+        self,
+        accounts: Accounts,
+        closing: Balance,
+        keep: Callable[[Record], T | None],
+        cursor: int | None = None,
     ) -> None:
+        """With a `cursor`, the closing count is of the records up to that position."""
         self._accounts, self._closing, self._keep = accounts, closing, keep
         self._account = closing.wallet, closing.currency
-        self._first_page = ""
+        self._first_page = "" if cursor is None else f"&cursor={cursor}"
+        self._end = 1 << 64 if cursor is None else cursor + 1
 
     def period(self, since_us: int, until_us: int) -> tuple[int, Balance, list[T]]:
         """How far it is proven, a balance from after that, and all from `since_us` up to that."""
@@ -114,7 +120,7 @@ class History(Generic[T]):
         if only_debits := isinstance(self._closing, DebitCount):
             path += "&debits=true"
         walk = _Walk[T]()
-        newer, cursor = 1 << 64, self._first_page
+        newer, cursor = self._end, self._first_page
         while True:
             page = connection.call_patiently(path + cursor)
             for line in page["records"]:

@@ -72,6 +72,9 @@ class Passes:
             self._held[wallet], self._tried_s[wallet] = self._sign(wallet, signer), time.time()
         self._signers[wallet] = signer
 
+    def signer_of(self, wallet: str) -> Signer | None:
+        return self._signers.get(wallet)
+
     def has_one_for(self, wallet: str) -> bool:
         return any(map(self._newest, (_LEDGER, wallet)))
 

@@ -11,7 +11,7 @@ HELD = address(b"\1" + bytes(31))
 """Stands in legs and statements for the place where held money is."""
 
 _PAY, _CHANGE, _FREEZE = b"\0", b"\1", b"\2"
-_HOLD, _SETTLE, _RELEASE = b"\4", b"\5", b"\6"
+_HOLD, _SETTLE, _RELEASE, _NOTE = b"\4", b"\5", b"\6", b"\7"
 _SIGNING_KEY, _RECOVERY_KEY, _CONSENT, _POLICY = b"\0", b"\1", b"\2", b"\3"
 
 
@@ -240,6 +240,14 @@ class Freeze:
 
 
 @dataclass(frozen=True)
+class Note:
+    """Moves nothing, and uses up the keys that its order claims."""
+
+    def encode(self) -> bytes:
+        return _NOTE
+
+
+@dataclass(frozen=True)
 class Other:
     """A kind that is newer than this library."""
 
@@ -249,7 +257,7 @@ class Other:
         return self.data
 
 
-Action = Pay | Change | Freeze | Hold | Settle | Release | Other
+Action = Pay | Change | Freeze | Hold | Settle | Release | Note | Other
 
 
 def decode_action(data: bytes) -> Action:
@@ -263,6 +271,8 @@ def _read_action(reader: Reader) -> Action | None:
     kind = reader.take(1)
     if kind == _PAY:
         return Pay(_read_legs(reader))
+    if kind == _NOTE:
+        return Note()
     if kind == _HOLD:
         return Hold(HoldTerms.decode(reader))
     if kind == _RELEASE:

@@ -8,6 +8,7 @@ from functools import partial
 
 from ._accounts import Accounts
 from ._address import canonical
+from ._deadline_claims import not_claiming
 from ._endings import Endings
 from ._following import LogFollower, follow_wallet
 from ._history import History
@@ -59,7 +60,7 @@ from .proofs import (
     expired_statement,
 )
 from .statement import FOREVER_US, Statement, microseconds, with_misdated
-from .transfer import Order, Party, Signer, Transfer, TransferId, deadline_s, not_claiming
+from .transfer import Order, Party, Signer, Transfer, TransferId, deadline_s
 
 _POLL_S = 0.2
 _ABSENT = (

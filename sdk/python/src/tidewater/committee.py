@@ -25,7 +25,7 @@ class Committee:
         self.network, self.epoch = network, epoch
         self.has_seals: bool = configuration["version"] > 1
         """Whether it signs seals, and a results root in its handover."""
-        self.has_named_payers: bool = configuration["version"] > 2
+        self.has_books: bool = configuration["version"] > 6
         self.keeps_rejections: bool = configuration["version"] > 5
         self.has_bound_passes: bool = configuration["version"] > 5
         self.urls = {canonical(it["governance_key"]): str(it["client_url"]) for it in members}

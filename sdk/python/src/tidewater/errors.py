@@ -71,7 +71,10 @@ class NoReceipt(TidewaterError):
 
 
 class Expired(NoReceipt):
-    """Final: it never took effect and never will, so it is safe to sign anew."""
+    """Final: it never took effect and never will, so it is safe to sign anew.
+
+    From an `Outbox` it means "not paid so far": keep the reference, or `cancel` it.
+    """
 
     def __init__(self, id: bytes, epoch: int, signatures: Mapping[int, bytes]) -> None:
         super().__init__(id, "expired without taking effect; it is safe to sign it anew")
@@ -91,8 +94,8 @@ class Refused(NoReceipt):
     The reason is `busy` if it has found no room for 15 s while others have. Send the same transfer
     again, and fewer at once.
 
-    An `Outbox` raises it only once the transfer can no longer take effect, and also for a rejection
-    that has left the reference free. Correct the cause, and use the same reference again.
+    From an `Outbox` it means "not paid so far", also after a rejection that has left the reference
+    free. Correct the cause, and use the same reference again.
     """
 
     def __init__(self, id: bytes, reason: str, receipt: "Receipt | None" = None) -> None:
@@ -113,12 +116,11 @@ class ReferenceInUse(NoReceipt):
         super().__init__(id, why)
 
 
-class Contested(NoReceipt):
-    """This other transfer holds the reference for now. If it expires, that is free again."""
+class Cancelled(ReferenceInUse):
+    """Final: this note has used up the reference, which was not paid and never will be."""
 
     def __init__(self, id: bytes) -> None:
-        why = "it has the same reference, other contents and no outcome yet"
-        super().__init__(id, f"{why}; try again after its deadline")
+        super().__init__(id, "it has cancelled the reference; use a new one")
 
 
 class UnknownOutcome(NoReceipt):

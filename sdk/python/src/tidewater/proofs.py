@@ -8,7 +8,7 @@ from typing import Self
 from ._address import address_bytes, canonical
 from ._anchors import check_anchor, is_under_handover, root_from, verified_path
 from ._codec import Json, amount, currency, flag, times, uint, unhex, untrusted
-from .actions import DailyLimit, Policy, Release, Settle, optional_policy
+from .actions import DailyLimit, Note, Policy, Release, Settle, optional_policy
 from .committee import Committee
 from .configuration import date_of, encode_results
 from .epochs import Chain, Epochs
@@ -18,6 +18,7 @@ from .transfer import Transfer
 
 _RESULTS, _EXPIRED, _BALANCE, _SETTINGS = b"\x06", b"\x07", b"\x08", b"\x10"
 _DEBIT_COUNT, _SUPPLY, _HOLD_STATUS, _FREEZE_STATUS = b"\x13", b"\x14", b"\x15", b"\x16"
+_BOOK_STATUS = b"\x17"
 _LEAF = b"\x00"
 _BASES = {"committed": b"\x00", "commit_voted": b"\x01"}
 _RESULTS_FIELDS = "height block timestamp date first_position entry_count root basis epoch"
@@ -44,12 +45,14 @@ class Outcome(Enum):
     NOT_A_MEMBER = 14
     TOO_MANY_ACCOUNTS = 15
     DUPLICATE_REFERENCE = 16
-    """Another transfer has paid the reference. Do not pay it again."""
+    """Another transfer has used up the reference. Do not pay it again."""
     NO_HOLD = 17
     """The hold is not open. It may have been settled: see `Client.hold_ending`."""
     HOLD_EXPIRED = 18
     TOO_MANY_HOLDS = 19
     APPROVAL_REQUIRED = 20
+    STALE_BOOK = 21
+    """Its claim names a head that the book has not had lately. An `Outbox` signs again."""
 
 
 @dataclass(frozen=True)
@@ -153,6 +156,11 @@ class Record:
     """The transfer that placed the hold which this one has ended. See `Client.with_holds`."""
 
     @property
+    def paid(self) -> bool:
+        """Whether it took effect. A note is applied too, but pays nothing."""
+        return self.receipt.applied and not isinstance(self.transfer.order.action, Note)
+
+    @property
     def reference(self) -> bytes | None:
         """The one that its payers chose. That of a settlement or a release is its `hold`'s."""
         if isinstance(self.transfer.order.action, Settle | Release):
@@ -245,6 +253,26 @@ class HoldStatus:
 
     def statement(self) -> bytes:
         return _HOLD_STATUS + self.id + flag(self.open) + _u64s(self.height, self.timestamp_us)
+
+
+@dataclass(frozen=True)
+class BookStatus:
+    """The hash and the length of a wallet's list of used keys, after the block at `height`."""
+
+    wallet: str
+    head: bytes
+    count: int
+    height: int
+    timestamp_us: int
+
+    @classmethod
+    def read(cls, wallet: str, answer: Json) -> Self:
+        head = unhex(answer["head"], 20)
+        return cls(wallet, head, answer["count"], answer["height"], answer["timestamp"])
+
+    def statement(self) -> bytes:
+        numbers = _u64s(self.count, self.height, self.timestamp_us)
+        return _BOOK_STATUS + address_bytes(self.wallet) + self.head + numbers
 
 
 @dataclass(frozen=True, kw_only=True)

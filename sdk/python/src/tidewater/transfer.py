@@ -1,9 +1,10 @@
-"""Orders, and the two layouts of a transfer's bytes (docs/formats.md)."""
+"""Orders, and the layouts of a transfer's bytes (docs/formats.md)."""
 
 import re
 import secrets
 import unicodedata
 import uuid
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from hashlib import sha256
 from typing import NamedTuple, Protocol, Self
@@ -28,12 +29,16 @@ from .actions import (
 
 MAX_MEMO_BYTES = 4096
 
-_PLAIN_TAG, _ORDER_TAG = b"\x11T", b"\x11O"
+# By whether the layout is the short one, and whether it has room for claims and a text.
+_TAGS = {
+    (True, False): b"\x11T",
+    (False, False): b"\x11O",
+    (True, True): b"\x11C",
+    (False, True): b"\x11B",
+}
+_LAYOUTS = {tag: layout for layout, tag in _TAGS.items()}
 _SIGNATURE_BYTES = 64
-# A payment whose deadline has this fraction of a second claims its reference (E22). Each further
-# microsecond names one more of its first signers as a payer.
-_CLAIMING_US = 999_983
-_MAX_PAYERS = 8
+_MAX_TEXT_BYTES = 255
 _UUID = r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 # A space is allowed only between other characters. U+FFFD stands for one that decoding has lost.
 _INVISIBLE = (
@@ -87,6 +92,21 @@ class Party(NamedTuple):
     key: str
 
 
+class Claim(NamedTuple):
+    """Asks the ledger to use up a key in a signer's book, which must lately have had this head."""
+
+    signer: int
+    """An index into the order's signers."""
+    head: bytes
+    key: bytes
+
+
+class LongReference(bytes):
+    """A reference whose 16 bytes do not show the text that they were made from."""
+
+    text: str
+
+
 @dataclass(frozen=True, kw_only=True)
 class Order:
     """Everything that the parties of a transfer sign. `Client` makes orders."""
@@ -100,6 +120,10 @@ class Order:
     """The caller's own name for it, from `reference`."""
     memo: bytes = b""
     """Public, and kept for ever: put no personal data here."""
+    claims: tuple[Claim, ...] = ()
+    """An `Outbox` sets these."""
+    text: bytes = b""
+    """What a long reference was made from. An `Outbox` sets it, and validators ignore it."""
 
     @property
     def legs(self) -> tuple[Leg, ...]:
@@ -118,25 +142,32 @@ class Order:
 
     def signed_by(self, *signers: Signer) -> "Transfer":
         """With the signatures of these keys. Any others can be added to the result later."""
-        pays_one = isinstance(self.action, Pay) and len(self.legs) == 1
-        is_plain = pays_one and self.signers == _first_key_of(self.legs[0])
-        return self._unsigned(is_plain).signed_by(*signers)
-
-    def _unsigned(self, is_plain: bool) -> "Transfer":
         blanks = bytes(_SIGNATURE_BYTES * len(self.signers))
-        return Transfer(self._head(is_plain) + self.memo + blanks)
+        unsigned = Transfer(self._before_memo() + self.memo + blanks)
+        return unsigned.signed_by(*signers) if signers else unsigned
 
-    def _head(self, is_plain: bool) -> bytes:
+    def _is_short(self) -> bool:
+        pays_one = isinstance(self.action, Pay) and len(self.legs) == 1
+        claimed = [(it.signer, it.key) for it in self.claims]
+        fits = claimed == [(0, self.reference)] or not (self.claims or self.text)
+        return pays_one and fits and self.signers == _first_key_of(self.legs[0])
+
+    def _before_memo(self) -> bytes:
         if len(self.memo) > MAX_MEMO_BYTES:
             raise ValueError(f"the memo is longer than {MAX_MEMO_BYTES} bytes")
-        network = sized(self.network, 16)
+        is_short, has_books = self._is_short(), bool(self.claims or self.text)
+        start = _TAGS[is_short, has_books] + sized(self.network, 16)
         terms = sized(self.reference, 16) + uint(self.deadline_us, 8) + uint(len(self.memo), 2)
-        if is_plain:
-            return _PLAIN_TAG + network + self.legs[0].encode() + terms
+        text = uint(len(self.text), 1) + self.text
+        if is_short:
+            claim = sized(self.claims[0].head, 20) + text if has_books else b""
+            return start + self.legs[0].encode() + terms + claim
         action = self.action.encode()
         signers = b"".join(address_bytes(it) for party in self.signers for it in party)
         sizes = uint(len(action), 2) + uint(len(self.signers), 1)
-        return _ORDER_TAG + network + terms + sizes + signers + action
+        each = (uint(it.signer, 1) + sized(it.head, 20) + sized(it.key, 16) for it in self.claims)
+        claims = text + uint(len(self.claims), 1) + b"".join(each) if has_books else b""
+        return start + terms + sizes + signers + action + claims
 
 
 class Transfer:
@@ -188,38 +219,18 @@ def is_signature(signature: bytes, key: str, message: bytes) -> bool:
     return True
 
 
-def claiming(order: Order, payers: set[str]) -> Transfer:
-    """Unsigned, in the form in which a payment claims its reference for these payers."""
-    excess_us = (order.deadline_us - _CLAIMING_US - len(payers)) % 10**6
-    firsts = {it.wallet: it for it in reversed(order.signers) if it.wallet in payers}
-    signers = tuple(sorted(order.signers, key=lambda it: it not in firsts.values()))
-    deadline_us = max(order.deadline_us - excess_us, 0)
-    return replace(order, signers=signers, deadline_us=deadline_us)._unsigned(False)
-
-
-def not_claiming(deadline_us: int) -> int:
-    """The latest deadline up to this one with which a payment claims nothing."""
-    count = deadline_us % 10**6 - _CLAIMING_US
-    return deadline_us - count - 1 if 0 <= count <= _MAX_PAYERS else deadline_us
-
-
 def debited_by(order: Order) -> set[str]:
     """The wallets that a payment or a hold debits. The end of a hold is no new payment."""
     return {leg.sender for leg in order.legs if isinstance(order.action, Pay | Hold)}
 
 
-def has_claim(transfer: Transfer) -> bool:
-    """Whether it has the layout and the deadline that an outbox gives an order."""
-    deadline_us = transfer.order.deadline_us
-    return transfer.data.startswith(_ORDER_TAG) and not_claiming(deadline_us) != deadline_us
+def payers_of(order: Order, own: set[str]) -> set[str]:
+    """Those to whom its reference belongs: the debited wallets that are `own`, or else all.
 
-
-def named_payers(transfer: Transfer) -> set[str]:
-    """The wallets for which it claims its reference by name, if any (E22)."""
-    order = transfer.order
-    count = order.deadline_us % 10**6 - _CLAIMING_US if has_claim(transfer) else 0
-    named = [it.wallet for it in order.signers[:count] if it.wallet in debited_by(order)]
-    return set(named) if len(named) == count else set()
+    The reference of any other order, such as a hold's end, is its signer's.
+    """
+    debited = debited_by(order)
+    return debited & own or debited or {order.signers[0].wallet}
 
 
 def reference(text: str) -> bytes:
@@ -236,11 +247,23 @@ def reference(text: str) -> bytes:
     if re.fullmatch(_UUID, text, re.IGNORECASE):
         return uuid.UUID(text).bytes
     encoded = text.encode()
-    return encoded.ljust(16, b"\0") if len(encoded) <= 16 else sha256(encoded).digest()[:16]
+    data = encoded.ljust(16, b"\0") if len(encoded) <= 16 else sha256(encoded).digest()[:16]
+    if reference_text(data) == text or len(encoded) > _MAX_TEXT_BYTES:
+        return data
+    long = LongReference(data)
+    long.text = text
+    return long
+
+
+def carried_text(data: bytes) -> bytes:
+    """What travels beside a reference, so that its readers can show it."""
+    return data.text.encode() if isinstance(data, LongReference) else b""
 
 
 def reference_text(data: bytes) -> str:
-    """The text that a reference was made from, where it holds that text, and otherwise a UUID."""
+    """The text that a reference was made from, where that is known, and otherwise a UUID."""
+    if isinstance(data, LongReference):
+        return data.text
     is_text = re.fullmatch(rb"[ -~]+\0*", data)
     return data.rstrip(b"\0").decode() if is_text else str(uuid.UUID(bytes=data))
 
@@ -265,27 +288,45 @@ def _first_key_of(leg: Leg) -> tuple[Party, ...]:
     return (Party(leg.sender, leg.sender),)
 
 
+def _with_text(name: bytes, text: bytes) -> bytes:
+    """Anybody can put any text there, so it counts only if it gives these bytes."""
+    with suppress(ValueError):
+        if text and (made := reference(text.decode())) == name:
+            return made
+    return name
+
+
 def _decode(reader: Reader) -> Order:
     tag, network = reader.take(2), reader.take(16)
-    if tag not in (_PLAIN_TAG, _ORDER_TAG):
+    if tag not in _LAYOUTS:
         raise ValueError("not a transfer")
-    leg = Leg.decode(reader) if tag == _PLAIN_TAG else None
+    is_short, has_books = _LAYOUTS[tag]
+    leg = Leg.decode(reader) if is_short else None
     name, deadline_us, memo_size = reader.take(16), reader.uint(8), reader.uint(2)
     action: Action
     if leg:
         signers, action = _first_key_of(leg), Pay((leg,))
+        claims = [Claim(0, reader.take(20), name)] if has_books else []
+        text = reader.take(reader.uint(1)) if has_books else b""
     else:
         action_size, count = reader.uint(2), reader.uint(1)
         signers = tuple(Party(reader.address(), reader.address()) for _ in range(count))
         action = decode_action(reader.take(action_size))
+        text = reader.take(reader.uint(1)) if has_books else b""
+        claimed = range(reader.uint(1) if has_books else 0)
+        claims = [Claim(reader.uint(1), reader.take(20), reader.take(16)) for _ in claimed]
     memo = reader.take(memo_size)
     if not signers or len(reader.rest) != _SIGNATURE_BYTES * len(signers):
         raise ValueError("a transfer has one signature for each of its signers")
+    if any(it.signer >= len(signers) for it in claims):
+        raise ValueError("a claim names no signer")
     return Order(
         network=network,
         signers=signers,
         action=action,
         deadline_us=deadline_us,
-        reference=name,
+        reference=_with_text(name, text),
         memo=memo,
+        claims=tuple(claims),
+        text=text,
     )

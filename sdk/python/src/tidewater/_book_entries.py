@@ -1,0 +1,76 @@
+"""The entries of a wallet's book, and the chain of hashes over them (docs/formats.md)."""
+
+import struct
+from collections.abc import Iterable
+from hashlib import sha256
+from typing import NamedTuple, Self
+
+from ._address import address_bytes
+from ._codec import text
+from ._deadline_claims import counts_for
+from .proofs import Record
+
+_LAYOUT = struct.Struct("<16sQ")
+_UNPAID, _OPENING = 1 << 63, 1 << 62
+_HEAD_BYTES = 20
+
+
+class Entry(NamedTuple):
+    """Of a key's entries the least answers: the first that is paid, or else the first."""
+
+    key: bytes
+    word: int
+    """The position, with a flag for "unpaid" and one for an opening entry."""
+
+    @classmethod
+    def of(cls, key: bytes, record: Record) -> Self:
+        return cls(key, record.receipt.position | (0 if record.paid else _UNPAID))
+
+    @property
+    def position(self) -> int:
+        return self.word % _OPENING
+
+    @property
+    def is_paid(self) -> bool:
+        return self.word < _OPENING
+
+    @property
+    def is_opening(self) -> bool:
+        """Whether it has no key, and stands for an account's debits from before the book."""
+        return bool(self.word & _OPENING)
+
+    @property
+    def currency(self) -> str:
+        return self.key[:3].decode()
+
+    @property
+    def debit_count(self) -> int:
+        return int.from_bytes(self.key[8:], "little")
+
+    def stands_for(self, wallet: str, record: Record) -> bool:
+        """Whether this record has made it. After an accepted loss, another may have its place."""
+        order = record.transfer.order
+        keys = [it.key for it in order.claims if order.signers[it.signer].wallet == wallet]
+        if not order.claims and counts_for(wallet, record.transfer):
+            keys = [order.reference]
+        return self.key in keys and self == Entry.of(self.key, record)
+
+
+def pack(entries: Iterable[Entry]) -> bytes:
+    return b"".join(_LAYOUT.pack(*it) for it in entries)
+
+
+def unpack(data: bytes) -> list[Entry]:
+    if len(data) % _LAYOUT.size:
+        raise ValueError("an entry is cut short")
+    return list(map(Entry._make, _LAYOUT.iter_unpack(data)))
+
+
+def first_head(network: bytes, wallet: str) -> bytes:
+    return sha256(text("tidewater book") + network + address_bytes(wallet)).digest()[:_HEAD_BYTES]
+
+
+def head_after(head: bytes, packed: bytes) -> bytes:
+    for start in range(0, len(packed), _LAYOUT.size):
+        head = sha256(head + packed[start : start + _LAYOUT.size]).digest()[:_HEAD_BYTES]
+    return head

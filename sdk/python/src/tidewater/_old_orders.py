@@ -1,0 +1,66 @@
+"""Reads the orders that outboxes stored before books, each under its reference (sdk/README.md)."""
+
+import os
+import re
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from ._deadline_claims import has_claim, is_payer
+from ._used import BEYOND_ANY_LIFETIME_US, Used, look_up
+from .client import Client
+from .errors import Expired
+from .proofs import Outcome
+from .transfer import Transfer
+
+# Ends a file unless its release called every rejection final.
+_FORMAT_MARK = "format-2"
+
+
+class OldOrder(NamedTuple):
+    transfer: Transfer
+    is_early: bool
+    was_told: bool
+    """Whether a caller has heard that it was rejected for good."""
+
+    def final_answer(self, client: Client) -> Used | None:
+        """Raises `Unavailable` if that is not known yet."""
+        id, order = self.transfer.id, self.transfer.order
+        # An order with a claim fails once the book is open, so it need not be waited for.
+        is_live = order.deadline_us < client.now_us() + BEYOND_ANY_LIFETIME_US
+        if self.was_told or (is_live and not has_claim(self.transfer)):
+            record = look_up(client, id).record
+        else:
+            record = None
+            with suppress(Expired):
+                record = client.lookup(id)
+        if not record or record.receipt.outcome is Outcome.DUPLICATE_REFERENCE:
+            return Used(id, None) if self.was_told else None
+        return Used(id, record) if record.paid or self.is_early or self.was_told else None
+
+
+class OldOrders:
+    def __init__(self, folder: Path, network: bytes, wallet: str) -> None:
+        self._folder, self._wallet, self._prefix = folder, wallet, f"{network.hex()}-{wallet}-"
+        first_attempt = re.compile(rf"{self._prefix}([0-9a-f]{{32}})\.0")
+        names = os.listdir(folder) if folder.is_dir() else []
+        self.keys = {bytes.fromhex(it[1]) for it in map(first_attempt.fullmatch, names) if it}
+
+    def latest(self, key: bytes) -> OldOrder | None:
+        """The last attempt at the key, if that was the wallet's own. A damaged file is an error."""
+        if key not in self.keys:
+            return None
+        attempt = 0
+        while self._path(key, attempt + 1).exists():
+            attempt += 1
+        lines = (path := self._path(key, attempt)).read_text().split()
+        # Several orders may share a file, with a line for each.
+        for transfer in (Transfer.parse(it) for it in lines if key.hex() in it):
+            if transfer.order.reference == key:
+                was_told = attempt > 0 and not transfer.missing()
+                order = OldOrder(transfer, lines[-1] != _FORMAT_MARK, was_told)
+                return order if is_payer(self._wallet, transfer) else None
+        raise ValueError(f"{path} has no order with its reference")
+
+    def _path(self, key: bytes, attempt: int) -> Path:
+        return self._folder / f"{self._prefix}{key.hex()}.{attempt}"
