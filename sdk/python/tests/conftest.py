@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -102,3 +102,23 @@ def localnet(request: pytest.FixtureRequest) -> Iterator[Localnet]:
         finally:
             process.terminate()
     shutil.rmtree(folder)
+
+
+@pytest.fixture
+def start(tmp_path):
+    """Runs one network for as long as its block lasts, and can do so again."""
+
+    @contextmanager
+    def running():
+        port = claim.getsockname()[1]
+        command = [BINARY, "--json", "localnet", "--validators=1", f"--first-port={port}"]
+        with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
+            try:
+                ids = [it["process"] for it in json.loads(process.stdout.readline())["validators"]]
+                genesis = Genesis.load(tmp_path / "localnet/genesis.json")
+                yield Localnet(tmp_path, genesis, ids, None, None, port)
+            finally:
+                process.terminate()
+
+    with claim_ports() as claim:
+        yield running

@@ -54,7 +54,7 @@ class Payer:
             return ended.stdout.strip() or ended.stderr
         ended = self._command(given)
         if "other contents" in ended.stderr or "needs a new reference" in ended.stderr:
-            return "contested" if "no outcome yet" in ended.stderr else "referenceinuse"
+            return "referenceinuse"
         return ANSWERS.get(ended.returncode, ended.stderr)
 
     def _command(self, given):

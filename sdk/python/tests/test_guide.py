@@ -6,10 +6,9 @@ import subprocess
 import sys
 import time
 import uuid
-from dataclasses import replace
 from pathlib import Path
 
-from conftest import BINARY, ROOT, Localnet, signed
+from conftest import BINARY, ROOT, Localnet
 
 
 def test_every_command_of_the_guide(localnet: Localnet) -> None:
@@ -67,24 +66,12 @@ def test_a_payout_that_is_killed_again_and_again_pays_everyone_once(localnet: Lo
             time.sleep(delay_s)
             run.kill()
             reported.update(run.stdout)
-        doubts.append(len(list(folder.glob("outbox/*.0"))) - len(reported))
-    assert any(doubts), "a run was killed between storing an order and learning its outcome"
-
-    # As if a run had been killed long ago, just before it would have sent this.
-    references.append(uuid.uuid4())
-    (folder / "payouts.csv").write_text(rows + f"{references[-1]},{bob.address},0.03\n")
-    stale = replace(
-        signed(client, localnet.alice, bob, 3, -5).order, reference=references[-1].bytes
-    )
-    name = f"{stale.network.hex()}-{localnet.alice.address}-{references[-1].hex}"
-    (folder / f"outbox/{name}.0").write_text(str(stale.signed_by()))
+        doubts.append(client.balance(bob.address, "USD").count - 1 - len(reported))
+    assert any(doubts), "a run was killed between sending an order and learning its outcome"
 
     subprocess.run([sys.executable, script, *files], cwd=folder, check=True)
-    assert (folder / f"outbox/{name}.1").exists()
-    last = client.submit(signed(client, localnet.alice, bob, 1))
-    assert last.position == len(references) + 1, "the log holds nothing else"
-    log = client.follow(1)
-    paid = [next(log).transfer.order.reference for _ in references]
+    lines = client.statement(bob.address, "USD").lines[1:]
+    paid = [it.record.transfer.order.reference for it in lines]
     assert sorted(paid) == sorted(reference.bytes for reference in references)
 
 

@@ -127,6 +127,8 @@ def test_a_payment_and_the_end_of_a_hold_share_no_reference_in_any_folder(localn
     with pytest.raises(ReferenceInUse):
         submit("b", "PAID", client.settle(alice, hold))
     assert submit("c", "END", client.settle(alice, hold)) is Outcome.APPLIED
-    assert submit("d", "END", client.release(alice, hold)) is Outcome.NO_HOLD
+    assert submit("d", "LATE", client.release(alice, hold)) is Outcome.NO_HOLD
+    with pytest.raises(ReferenceInUse):
+        submit("d", "END", client.release(alice, hold))
     with pytest.raises(ReferenceInUse):
         submit("e", "END", client.draft([leg]))

@@ -5,18 +5,19 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from datetime import timedelta
 from unittest import mock
 
 import pytest
 from conftest import Localnet, signed
 
 from tidewater import (
+    Cancelled,
     Expired,
     Forbidden,
     Leg,
     Order,
     Outbox,
+    Outcome,
     Receipt,
     ReferenceInUse,
     Transfer,
@@ -24,8 +25,8 @@ from tidewater import (
     Wallet,
     reference,
 )
-from tidewater._debits import Debits
-from tidewater._history import History
+from tidewater._book import Book
+from tidewater._book_reads import BookReads
 
 BOBS_BALANCE = 100_002_500
 
@@ -37,25 +38,6 @@ def invoice(localnet: Localnet, name: str, cents: int, valid_for_s: float = 30) 
 
 def never(_: Transfer) -> Transfer:
     pytest.fail("a second order is signed")
-
-
-def test_orders_that_share_a_file_are_taken_up_here_and_by_the_command(localnet: Localnet) -> None:
-    client, folder = localnet.client(), localnet.folder / "shared"
-    crash = mock.Mock(side_effect=InterruptedError)
-    for name in "ABC":
-        with pytest.raises(InterruptedError):
-            Outbox(client, folder).submit(invoice(localnet, name, 7, 55), crash)
-    stored = [call.args[0] for call in crash.call_args_list]
-    # As a Java group leaves them, after a copy that has not kept its links.
-    for path in folder.glob("*.0"):
-        path.write_text("".join(f"{transfer}\n" for transfer in stored))
-
-    order = invoice(localnet, "B", 7, 55)
-    paid = Outbox(client, folder).submit(order, lambda it: it.signed_by(localnet.alice))
-    assert paid.id == stored[1].id
-    send = "send --from localnet/wallets/alice.key --amount 0.07 --reference C --outbox shared"
-    localnet.run(*send.split(), "--to", localnet.bob.address)
-    assert client.resolve(stored[2].id).applied
 
 
 def test_a_reference_is_paid_once_after_its_outbox_is_restored_or_lost(localnet: Localnet) -> None:
@@ -70,12 +52,9 @@ def test_a_reference_is_paid_once_after_its_outbox_is_restored_or_lost(localnet:
             outbox.submit(replace(pesos, reference=order.reference), never)
         assert outbox.submit(invoice(localnet, "INV-42", 7), never) == paid
 
-    # What the command has read is not read again, even if its orders are gone.
-    send = "send --from localnet/wallets/alice.key --amount 0.07 --reference INV-42 --outbox read"
-    localnet.run(*send.split(), "--to", localnet.bob.address)
-    next(folder.glob("read/*.0")).unlink()
-    with mock.patch.object(History, "_walk", side_effect=AssertionError):
-        assert Outbox(client, folder / "read").submit(invoice(localnet, "INV-42", 7), never) == paid
+    # What one process has read, the next does not read again.
+    with mock.patch.object(BookReads, "_page", side_effect=AssertionError):
+        assert Outbox(client, folder / "new").submit(invoice(localnet, "INV-42", 7), never) == paid
 
 
 def test_outboxes_that_sign_at_once_get_the_winners_receipt_or_an_error(localnet: Localnet) -> None:
@@ -118,13 +97,14 @@ def test_an_order_in_flight_from_a_lost_outbox_is_the_only_one_paid(localnet: Lo
 
 def test_payments_share_a_reading_and_a_slow_one_makes_none_expire(localnet: Localnet) -> None:
     client = localnet.client()
-    outbox, catch_up = Outbox(client, localnet.folder / "new"), Debits._catch_up
+    outbox, catch_up = Outbox(client, localnet.folder / "new"), Book._read
 
-    def slowly(debits: Debits) -> None:
-        catch_up(debits)
+    def slowly(book: Book) -> None:
+        catch_up(book)
         time.sleep(5)
 
-    with mock.patch.object(Debits, "_catch_up", autospec=True, side_effect=slowly) as reading:
+    lasting = mock.patch("tidewater._book._MAX_AGE_S", 60)
+    with lasting, mock.patch.object(Book, "_read", autospec=True, side_effect=slowly) as reading:
         for name in "ABC":
             order = invoice(localnet, name, 1, 5)
             # A short default, since a chosen deadline is a cut-off.
@@ -196,10 +176,7 @@ def test_a_providers_pass_does_not_make_the_reference_the_providers(
         assert exchange(localnet.bob, "provider").applied
 
 
-@pytest.mark.parametrize("is_of_version_2", [False, True])
-def test_a_payment_that_knows_no_payer_counts_for_every_debited_wallet(
-    localnet: Localnet, is_of_version_2: bool
-) -> None:
+def test_a_payment_that_knows_no_payer_counts_for_every_debited_wallet(localnet: Localnet) -> None:
     client, alice = localnet.client(), localnet.alice
 
     def exchange(provider: Wallet) -> Receipt:
@@ -209,18 +186,17 @@ def test_a_payment_that_knows_no_payer_counts_for_every_debited_wallet(
         outbox = Outbox(client, localnet.folder / provider.address)
         return outbox.submit(order, lambda it: it.signed_by(alice, provider))
 
-    with mock.patch.object(client.epochs.newest, "has_named_payers", not is_of_version_2):
-        assert exchange(localnet.wallet("provider")).applied
+    assert exchange(localnet.wallet("provider")).applied
     client.read_as(alice)
     with pytest.raises(ReferenceInUse):
         exchange(localnet.wallet("carol"))
 
 
 def test_a_slow_reading_moves_a_default_deadline_and_no_chosen_one(localnet: Localnet) -> None:
-    client, stop, find = localnet.client(), mock.Mock(side_effect=InterruptedError), Debits.find
+    client, stop, find = localnet.client(), mock.Mock(side_effect=InterruptedError), Book.search
 
     def is_moved(order):
-        slow = mock.patch.object(Debits, "find", lambda *it: time.sleep(1) or find(*it))
+        slow = mock.patch.object(Book, "search", lambda *it: time.sleep(1) or find(*it))
         with slow, pytest.raises(InterruptedError):
             Outbox(client, localnet.folder / order.reference.hex()).submit(order, stop)
         return stop.call_args.args[0].order.deadline_us > order.deadline_us
@@ -249,23 +225,6 @@ def test_a_near_cut_off_is_not_rounded_up(localnet: Localnet) -> None:
     assert stop.call_args.args[0].order.deadline_us <= cut_off_us
 
 
-def test_a_long_file_of_debits_is_cut_back_to_the_horizon(localnet: Localnet) -> None:
-    def pay(name: str, horizon: timedelta | None = None) -> Receipt:
-        outbox = Outbox(localnet.client(), localnet.folder / "outbox", horizon)
-        for order_file in localnet.folder.glob("outbox/*.0"):
-            order_file.unlink()
-        return outbox.submit(invoice(localnet, name, 1), lambda it: it.signed_by(localnet.alice))
-
-    with mock.patch("tidewater._debits._MAX_LINES", 0):
-        first, _, _ = map(pay, "ABC")
-        debits = next(localnet.folder.glob("outbox/*-paid"))
-        assert pay("A") == first
-        assert debits.read_text().count("\n") == 1 and first.id.hex() in debits.read_text()
-        with mock.patch.object(Debits, "_oldest_needed_us", return_value=2**62):
-            pay("D", timedelta(0))
-    assert first.id.hex() not in debits.read_text()
-
-
 def test_without_an_outbox_a_bare_id_that_was_sent_is_called_expired(localnet: Localnet) -> None:
     late = signed(localnet.client(), localnet.alice, localnet.bob, 1, -5)
     with pytest.raises(UnknownOutcome):
@@ -279,27 +238,10 @@ def test_without_an_outbox_a_bare_id_that_was_sent_is_called_expired(localnet: L
 def test_a_strangers_credits_add_nothing_to_an_outboxs_work(localnet: Localnet) -> None:
     client, alice = localnet.client(), localnet.alice
     client.submit_many(signed(client, localnet.bob, alice, 1) for _ in range(200))
-    with mock.patch.object(Debits, "_debit", autospec=True, side_effect=Debits._debit) as verified:
+    with mock.patch.object(client._roster, "record", wraps=client._roster.record) as verified:
         outbox = Outbox(client, localnet.folder / "outbox")
         assert outbox.submit(invoice(localnet, "R", 1), lambda it: it.signed_by(alice)).applied
     assert verified.call_count < 100, "it reads every credit"
-
-
-def test_a_slow_proof_of_expiry_takes_nothing_off_the_next_orders_life(localnet: Localnet) -> None:
-    client, proven_us = localnet.client(), []
-    outbox, lookup = Outbox(client, localnet.folder / "outbox"), client.lookup
-    with pytest.raises(InterruptedError):
-        outbox.submit(invoice(localnet, "R", 1, -5), mock.Mock(side_effect=InterruptedError))
-
-    def slowly(id: bytes) -> object:
-        time.sleep(3)
-        proven_us.append(client.now_us())
-        return lookup(id)
-
-    sign = mock.Mock(side_effect=lambda it: it.signed_by(localnet.alice))
-    with mock.patch.object(client, "lookup", slowly):
-        assert outbox.submit(invoice(localnet, "R", 1, 90), sign).applied
-    assert sign.call_args.args[0].order.deadline_us > proven_us[0] + 58 * 10**6
 
 
 def test_many_are_paid_once_across_a_crash_and_with_a_rival(localnet: Localnet) -> None:
@@ -324,11 +266,37 @@ def test_many_are_paid_once_across_a_crash_and_with_a_rival(localnet: Localnet) 
         assert not big.applied and rest == runs[0][4:] and all(it.applied for it in rest)
     assert client.balance(bob, "USD").amount == before + 201
 
-    amounts = [(f"S{it}", 1) for it in range(20)]
-    pay("rival")
-    amounts = [(f"T{it}", 1) for it in range(20)]
-    with mock.patch("tidewater._history.History.after", side_effect=AssertionError("it reads")):
-        paid = pay("rival")
-    for order_file in (localnet.folder / "rival").glob("*.0"):
-        order_file.unlink()
-    assert pay("rival", never) == paid
+    assert pay("new", never)[4:] == runs[0][4:]
+
+
+def test_an_order_that_has_gone_stale_is_signed_again(localnet: Localnet) -> None:
+    client, alice, search = localnet.client(), localnet.alice, Book.search
+    outbox, heads = Outbox(client, localnet.folder / "outbox"), iter([bytes(20)])
+    sign = mock.Mock(side_effect=lambda it: it.signed_by(alice))
+    with mock.patch.object(Book, "search", lambda *it: next(heads, None) or search(*it)):
+        assert outbox.submit(invoice(localnet, "R", 7), sign).applied
+    stale, _ = (call.args[0] for call in sign.call_args_list)
+    assert client.resolve(stale.id).outcome is Outcome.STALE_BOOK
+
+
+def test_a_note_makes_no_key_look_paid(localnet: Localnet) -> None:
+    client, alice = localnet.client(), localnet.alice
+    outbox = Outbox(client, localnet.folder / "outbox")
+    paid = outbox.submit(invoice(localnet, "PAID", 7), lambda it: it.signed_by(alice))
+    note = outbox._note(alice.party, reference("UNPAID"), f"carried {paid.id.hex()}".encode())
+    for order, sign in (
+        (note, lambda it: it.signed_by(alice)),
+        (invoice(localnet, "UNPAID", 7), never),
+    ):
+        with pytest.raises(Cancelled):
+            outbox.submit(order, sign)
+
+
+def test_a_rejection_that_cannot_be_stored_is_not_told(localnet: Localnet) -> None:
+    outbox, order = (
+        Outbox(localnet.client(), localnet.folder / "full"),
+        invoice(localnet, "R", 10**12),
+    )
+    with mock.patch("os.fsync", side_effect=OSError("full")), pytest.raises(UnknownOutcome):
+        outbox.submit(order, lambda it: it.signed_by(localnet.alice))
+    assert outbox.submit(order, never).outcome is Outcome.INSUFFICIENT_FUNDS

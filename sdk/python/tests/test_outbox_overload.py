@@ -7,11 +7,10 @@ from functools import partial
 from unittest import mock
 
 from conftest import Localnet, signed
-from expected_failure import expect_failure
 from test_one_liar import Reply, server, truth
 from test_outbox import invoice
 
-from tidewater import Client, Endpoint, Expired, NoReceipt, Outbox, Transfer, _pressure
+from tidewater import Client, Endpoint, Outbox, Refused, Transfer, _pressure
 
 
 def test_f16_an_outbox_tells_of_an_overload_before_the_deadline(localnet: Localnet) -> None:
@@ -37,6 +36,5 @@ def test_f16_an_outbox_tells_of_an_overload_before_the_deadline(localnet: Localn
         while not paying.done():
             client.submit(signed(client, localnet.alice, localnet.bob, 1))
             wait([paying], 0.2)
-    assert refused and isinstance(paying.exception(), NoReceipt), paying.exception()
-    with expect_failure("batches-4", "heard nothing"):
-        assert not isinstance(paying.exception(), Expired), "it heard nothing until the deadline"
+    assert refused and isinstance(paying.exception(), Refused), paying.exception()
+    assert paying.exception().reason == "busy"

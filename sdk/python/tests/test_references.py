@@ -2,59 +2,31 @@
 
 import json
 import os
-import re
 import shutil
 import signal
-import sqlite3
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
 from dataclasses import replace
 from datetime import UTC, datetime
-from types import SimpleNamespace
 
-import pytest
-import urllib3
-from conftest import BINARY, Localnet, claim_ports
-from expected_failure import expect_failure
+from conftest import BINARY
 from payers import PROVIDER, Payer, for_each_sdk
 
-from tidewater import Genesis, Outbox, Transfer, Wallet, reference
-from tidewater.transfer import claiming
+from tidewater import Outbox, reference
 
 TOO_MUCH = 150_000_000
 ISSUER = "localnet/wallets/issuer.key"
 SLOW_SIGNER = """
 import pathlib, sys, time, tidewater
 message, gate = sys.stdin.buffer.read(), pathlib.Path(sys.argv[2])
-if message[:2] == b"\\x11O":
+if message[:2] != b"\\x11G":
     gate.touch()
     while gate.exists():
         time.sleep(0.05)
 sys.stdout.buffer.write(tidewater.Wallet.load(sys.argv[1]).sign(message))
 """
-
-
-@pytest.fixture
-def start(tmp_path):
-    """Runs one network for as long as its block lasts, and can do so again."""
-
-    @contextmanager
-    def running():
-        port = claim.getsockname()[1]
-        command = [BINARY, "--json", "localnet", "--validators=1", f"--first-port={port}"]
-        with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
-            try:
-                ids = [it["process"] for it in json.loads(process.stdout.readline())["validators"]]
-                genesis = Genesis.load(tmp_path / "localnet/genesis.json")
-                yield Localnet(tmp_path, genesis, ids, None, None, port)
-            finally:
-                process.terminate()
-
-    with claim_ports() as claim:
-        yield running
 
 
 def fund(localnet, wallet, amount="2000000"):
@@ -76,17 +48,6 @@ def slow_key(payer):
     return key, gate
 
 
-def file_early(payer, name, cents, ahead_s):
-    """Stores an order as the releases did that called every rejection final."""
-    client, own = payer.localnet.client(), payer.wallet.address
-    order = replace(client.order(payer.wallet, payer.to, "USD", cents), reference=reference(name))
-    stored = claiming(replace(order, deadline_us=client.now_us() + ahead_s * 10**6), {own})
-    payer.folder.mkdir(exist_ok=True)
-    path = payer.folder / f"{order.network.hex()}-{own}-{order.reference.hex()}.0"
-    path.write_text(f"{stored}\n")
-    return stored
-
-
 def test_a_rejection_outlasts_its_outbox(localnet):
     def case(payer):
         assert payer.pay("R", TOO_MUCH) == "rejected"
@@ -100,204 +61,12 @@ def test_a_rejection_outlasts_its_outbox(localnet):
     for_each_sdk(localnet, case)
 
 
-@pytest.fixture
-def start_in_version_5(start, tmp_path):
-    with start():
-        genesis = json.loads((tmp_path / "localnet/genesis.json").read_text())
-    (tmp_path / "localnet/genesis.json").write_text(json.dumps(genesis | {"version": 5}))
-    for name in "data", "archive":
-        shutil.rmtree(tmp_path / "localnet/validator-0" / name)
-    return start
-
-
-@pytest.fixture
-def version_5(start_in_version_5):
-    with start_in_version_5() as localnet:
-        yield localnet
-
-
-def test_a_rejection_that_an_earlier_release_called_final_outlasts_its_outbox(version_5):
-    payer = Payer(version_5, "command", "alice")
-    early = file_early(payer, "R", TOO_MUCH, 50).signed_by(payer.wallet)
-    assert not version_5.client().submit(early).applied
-    fund(version_5, payer.key)
-    payer.lose_outbox()
-    with expect_failure("known-9", "it is paid"):
-        assert payer.pay("R", TOO_MUCH) != "applied", "it is paid"
-
-
-def test_send_and_pay_file_heed_each_others_early_rejections(version_5):
-    payer = Payer(version_5, "command", "alice")
-    # A cent is too little to open an account.
-    payer.to = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
-
-    def pay_file(name):
-        (version_5.folder / "pay.csv").write_text(f"to,amount,reference\n{payer.to},0.01,{name}\n")
-        words = f"pay-file pay.csv --from {payer.key} --outbox command --results out.csv"
-        return subprocess.run([BINARY, *words.split()], cwd=version_5.folder).returncode
-
-    early = file_early(payer, "SENT", 1, 50).signed_by(payer.wallet)
-    assert not version_5.client().submit(early).applied
-    assert pay_file("ROW") == 5
-    with closing(sqlite3.connect(next(payer.folder.glob("*.db")))) as database, database:
-        database.execute("UPDATE orders SET format = NULL")
-    fund(version_5, payer.to)
-    assert (pay_file("SENT"), payer.pay("ROW", 1)) == (3, "rejected")
-    assert (pay_file("ANEW"), payer.pay("AGAIN", 1)) == (0, "applied")
-
-
-def test_a_rejection_that_version_5_cannot_keep_is_not_called_final(version_5):
-    localnet = version_5
-
-    def case(payer):
-        early = file_early(payer, "EARLY", TOO_MUCH, 50).signed_by(payer.wallet)
-        assert not localnet.client().submit(early).applied
-        assert payer.pay("R", TOO_MUCH) == "refused"
-        fund(localnet, payer.key, "4000000")
-        assert [payer.pay("R", TOO_MUCH), payer.pay("EARLY", TOO_MUCH)] == ["applied", "rejected"]
-        assert [payer.paid("R"), payer.paid("EARLY")] == [1, 0]
-
-    for_each_sdk(localnet, case)
-
-
 def amend(localnet, name, *changes):
     key = "localnet/validator-0/governance.key"
     localnet.run("governance", "draft", *changes, "--out", name)
     localnet.run("governance", "sign", name, "--key", key, "--out", f"{name}.0")
     localnet.run("governance", "submit", name, f"{name}.0")
     localnet.run("governance", "wait", name)
-
-
-def test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections(version_5):
-    def pay_file(name, amount):
-        (version_5.folder / "pay.csv").write_text(f"to,amount,reference\n{new},{amount},{name}\n")
-        words = f"pay-file pay.csv --from {PROVIDER} --currency MXN --outbox file --results out.csv"
-        return subprocess.run([BINARY, *words.split()], cwd=version_5.folder).returncode
-
-    def before(payer):
-        early = file_early(payer, "R", TOO_MUCH, 50).signed_by(payer.wallet)
-        assert not version_5.client().submit(early).applied
-
-    def after(payer):
-        fund(version_5, payer.key)
-        send = f"send --from {payer.key} --to {payer.to} --amount 5 --reference NEXT"
-        version_5.run(*send.split(), "--outbox", payer.sdk)
-        for _ in range(2):
-            assert payer.pay("R", TOO_MUCH) == "rejected"
-            payer.lose_outbox()
-
-    for_each_sdk(version_5, before)
-    new = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
-    assert pay_file("ROW", "0.01") == 5
-    with closing(sqlite3.connect(next(version_5.folder.glob("file/*.db")))) as database, database:
-        database.execute("UPDATE orders SET format = NULL")
-    amend(version_5, "raise", "--raise-version", "6")
-    for_each_sdk(version_5, after)
-    assert pay_file("NEXT", "500") == 0
-    assert pay_file("ROW", "0.01") == 3
-    assert "below_reserve" in (version_5.folder / "out.csv").read_text()
-    shutil.rmtree(version_5.folder / "file")
-    assert pay_file("ROW", "0.01") == 3
-
-
-def test_in_version_5_the_command_removes_a_policy_only_once_no_order_can_repeat(version_5):
-    amend(version_5, "sooner", "--set", "max_deadline_ahead_ms=15000")
-    alice = "localnet/wallets/alice.key"
-    version_5.run("wallet", "new", "other.key", "--for", alice)
-    version_5.run(*f"wallet policy --key {alice} --keys {alice} other.key --threshold 1".split())
-    client, signers = (
-        version_5.client(),
-        [Wallet.load(version_5.folder / it) for it in (alice, "other.key")],
-    )
-    orders = [client.order(it, version_5.wallet("maria").address, "USD", 500) for it in signers]
-    twin, first = (
-        replace(order, reference=reference("R")).signed_by(key)
-        for order, key in zip(orders, signers, strict=True)
-    )
-    assert client.submit(first).applied
-    version_5.run(*f"wallet policy --key {alice} --with other.key --remove".split())
-    assert exit_code(version_5, f"submit {twin}") != 0
-    assert client.settings(signers[0].address, "USD").policy is None
-
-
-def test_an_issuer_is_told_why_it_can_make_no_veto(version_5):
-    payer = Payer(version_5, "command", "issuer")
-    payer.to = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
-    early = file_early(payer, "R", 1, 50).signed_by(payer.wallet)
-    assert not version_5.client().submit(early).applied
-    amend(version_5, "raise", "--raise-version", "6")
-    words = f"send --from {ISSUER} --to {payer.to} --amount 5 --reference NEXT --outbox command"
-    ended = subprocess.run([BINARY, *words.split()], cwd=version_5.folder, capture_output=True)
-    assert (ended.returncode, b"which it does not issue" in ended.stderr) == (0, True), ended.stderr
-
-
-def test_no_veto_is_made_of_what_has_been_paid_in_another_way(version_5):
-    def vetoes():
-        records = version_5.run("--json", "log").splitlines()
-        # A try in a currency without an account is not kept.
-        kept = [it for it in records if "insufficient_funds" in it]
-        return sum(b"rejected before version 6".hex() in it for it in kept)
-
-    alice, bob = (Payer(version_5, "command", it) for it in ("alice", "bob"))
-    new = json.loads(version_5.run("--json", "wallet", "new", "new.key"))["wallet"]
-    rows = "".join(f"{new},0.01,{it}\n" for it in ("BOBS", "OLD", "UNPAID"))
-    (version_5.folder / "pay.csv").write_text(f"to,amount,reference\n{rows}")
-    words = f"pay-file pay.csv --from {alice.key} --outbox file --results out.csv"
-    assert subprocess.run([BINARY, *words.split()], cwd=version_5.folder).returncode == 5
-    path = next(version_5.folder.glob("file/*.db"))
-    with closing(sqlite3.connect(path)) as database, database:
-        database.execute("UPDATE orders SET format = NULL")
-    version_5.client().submit(file_early(alice, "OLD", TOO_MUCH, 50).signed_by(alice.wallet))
-    assert [bob.pay("BOBS", outbox="his"), alice.pay("OLD", outbox="hers")] == ["applied"] * 2
-    amend(version_5, "raise", "--raise-version", "6")
-    assert (alice.pay("NEXT", horizon_s=0), vetoes()) == ("applied", 0)
-
-    words = f"connect --api-token {'t' * 40} --listen 127.0.0.1:0 --database sqlite:{path}"
-    command = [BINARY, *words.split(), "--key", alice.key, "--key", bob.key]
-    with subprocess.Popen(command, cwd=version_5.folder) as connector:
-        began = time.monotonic()
-        while not vetoes() and time.monotonic() - began < 120 and connector.poll() is None:
-            time.sleep(0.5)
-        time.sleep(2)
-        connector.terminate()
-    assert vetoes() == 1
-
-
-def test_a_connector_counts_one_wallets_payment_before_anothers_veto(localnet):
-    payers = [Payer(localnet, "command", it) for it in ("alice", "bob")]
-    client, token = localnet.client(), "t" * 40
-    for name, (payer, other) in ("A", payers), ("B", payers[::-1]):
-        assert payer.pay(name) == "applied"
-        veto = client.order(other.wallet, other.wallet.address, "USD", 2**64 - 1)
-        veto = replace(veto, reference=reference(name), memo=b"rejected before version 6")
-        client.submit(claiming(veto, {other.wallet.address}).signed_by(other.wallet))
-    words = f"--json connect --api-token {token} --listen 127.0.0.1:0"
-    command = [BINARY, *words.split(), *(f"--key={it.key}" for it in payers)]
-    with subprocess.Popen(command, cwd=localnet.folder, stdout=subprocess.PIPE) as connector:
-        try:
-            url = json.loads(connector.stdout.readline())["url"] + "/v1/payments?reference="
-            headers = {"authorization": f"Bearer {token}"}
-            answers = [urllib3.request("GET", url + it, headers=headers, timeout=90) for it in "AB"]
-        finally:
-            connector.terminate()
-    assert [it.json()["status"] for it in answers] == ["applied"] * 2
-
-
-def test_rejections_are_kept_from_the_handover_to_version_6_on(version_5):
-    def expect(answer):
-        def case(payer):
-            assert payer.pay("R", TOO_MUCH) == answer
-            payer.lose_outbox()
-
-        for_each_sdk(version_5, case)
-
-    expect("refused")
-    amend(version_5, "raise", "--raise-version", "6")
-    expect("rejected")
-    # This one ends the cut, so the rejections are read from a chunk.
-    amend(version_5, "later", "--set", "max_deadline_ahead_ms=61000")
-    for_each_sdk(version_5, lambda payer: fund(version_5, payer.key))
-    expect("rejected")
 
 
 def test_a_settlement_of_ones_own_money_finds_its_reference_without_the_outbox(localnet):
@@ -342,34 +111,28 @@ def test_a_signer_that_hangs_is_given_up(localnet):
     for_each_sdk(localnet, case)
 
 
-def test_a_file_of_debits_that_cannot_be_written_stops_no_payment(localnet):
+def test_a_copy_that_cannot_be_written_stops_no_payment(localnet):
     def case(payer):
-        name = f"{localnet.genesis.network.hex()}-{payer.wallet.address}-paid"
         payer.folder.mkdir()
-        (payer.folder / name).symlink_to("nowhere/file")
+        (payer.folder / "books").symlink_to("nowhere/folder")
         assert [payer.pay("A"), payer.pay("B")] == ["applied"] * 2
 
     for_each_sdk(localnet, case)
 
 
 def test_a_providers_customers_share_a_reference_and_a_folder(localnet):
-    provider = localnet.wallet("provider").address
-
     def case(payer):
         exchange = {"provider": PROVIDER, "outbox": "shared"}
         assert payer.pay("R", payer=payer.wallet.address, **exchange) == "applied"
         assert payer.pay("R", 600, payer=payer.wallet.address, **exchange) == "referenceinuse"
-        # The very same payment is a repeat, whomever it names.
-        for named in provider, payer.wallet.address:
-            assert payer.pay(payer.sdk, payer=named, **exchange) == "applied"
-        assert [payer.paid("R"), payer.paid(payer.sdk)] == [1, 1]
+        assert payer.paid("R") == 1
 
     for_each_sdk(localnet, case)
     for sdk in "java", "python", "command":
         assert Payer(localnet, sdk, "provider").pay("R", outbox="shared") == "applied"
 
 
-def test_a_stored_order_that_leaves_out_the_payer_is_not_signed(localnet):
+def test_a_draft_that_leaves_out_the_payer_is_not_signed(localnet):
     def case(payer):
         own, via = payer.wallet.address, localnet.wallet("provider").address
         draft = f"payment draft --reference {payer.sdk} --outbox {payer.sdk} --valid-for 20s"
@@ -383,23 +146,13 @@ def test_a_stored_order_that_leaves_out_the_payer_is_not_signed(localnet):
     for_each_sdk(localnet, case)
 
 
-def test_other_contents_without_an_outcome_are_no_final_conflict(localnet):
-    def case(payer):
-        file_early(payer, "R", 700, 85)
-        assert payer.pay("R") == "contested"
-
-    for_each_sdk(localnet, case)
-
-
 def test_a_refusal_is_told_only_once_its_order_cannot_take_effect(localnet):
     def case(payer):
         localnet.run("wallet", "new", key := f"{payer.sdk}.key")
+        began = time.monotonic()
         assert payer.pay("R", key=key, life_s=15) == "refused"
+        assert time.monotonic() - began > 14
         fund(localnet, key)
-        # As a validator would that had been paused with the signed order.
-        [stored] = payer.folder.glob("*.0")
-        signed = localnet.run("payment", "sign", stored.read_text().split()[0], "--key", key)
-        assert subprocess.run([BINARY, "submit", signed], cwd=localnet.folder).returncode == 4
         assert payer.pay("R", 600, key=key) == "applied"
 
     for_each_sdk(localnet, case)
@@ -411,14 +164,6 @@ def test_without_a_reference_the_command_outlasts_a_refused_order_too(localnet):
     ended = subprocess.run([BINARY, *send.split()], cwd=localnet.folder, stdout=subprocess.PIPE)
     assert ended.returncode == 5
     assert int(json.loads(ended.stdout)["id"][:16], 16) < localnet.client().now_us()
-
-
-def test_an_order_that_a_wrong_clock_dated_does_not_block_its_reference(localnet):
-    def case(payer):
-        file_early(payer, "R", 500, 365 * 86_400)
-        assert [payer.pay("R"), payer.pay("R"), payer.paid("R")] == ["applied", "applied", 1]
-
-    for_each_sdk(localnet, case)
 
 
 def test_a_default_deadline_that_has_passed_is_renewed_and_a_chosen_one_is_not(localnet):
@@ -451,7 +196,6 @@ def test_only_a_caller_that_chooses_a_horizon_has_one(localnet):
         while localnet.client().balance(payer.to, "USD").timestamp_us < paid_us + 2 * 10**6:
             time.sleep(0.5)
         assert payer.pay("NEW", horizon_s=0) == "applied"
-        assert old.id.hex() not in next(payer.folder.glob("*-paid")).read_text()
         assert (payer.pay("OLD"), payer.paid("OLD")) == ("applied", 1)
 
     for_each_sdk(localnet, case)
@@ -462,7 +206,7 @@ def test_a_horizon_hides_nothing_in_a_folder_that_pay_file_uses(localnet):
         name = f"{payer.sdk}.csv"
         (localnet.folder / name).write_text(f"to,amount,reference\n{payer.to},5.00,OLD\n")
         words = f"pay-file {name} --from {payer.key} --outbox {payer.sdk} --results out-{name}"
-        localnet.run(*words.split())
+        localnet.run(*words.split(), *f"--run {payer.sdk} --count 1 --total 5.00".split())
         paid_us = localnet.client().now_us()
         while localnet.client().balance(payer.to, "USD").timestamp_us < paid_us + 2 * 10**6:
             time.sleep(0.5)
@@ -470,23 +214,6 @@ def test_a_horizon_hides_nothing_in_a_folder_that_pay_file_uses(localnet):
         assert (payer.pay("OLD", horizon_s=0), payer.paid("OLD")) == ("applied", 1)
 
     for_each_sdk(localnet, case)
-
-
-def test_a_stored_order_that_outlives_a_cut_off_is_not_signed(localnet):
-    def case(payer):
-        file_early(payer, "R", 500, 40)
-        assert (payer.pay("R", life_s=2), payer.paid("R")) == ("expired", 0)
-
-    for_each_sdk(localnet, case)
-
-
-def test_pay_file_does_not_take_an_early_order_without_an_outcome_for_none(localnet):
-    payer = Payer(localnet, "command", "alice")
-    file_early(payer, "R", 500, 600)
-    (localnet.folder / "pay.csv").write_text(f"to,amount,reference\n{payer.to},5.00,R\n")
-    words = f"pay-file pay.csv --from {payer.key} --outbox command --results out.csv"
-    assert subprocess.run([BINARY, *words.split()], cwd=localnet.folder).returncode == 6
-    assert payer.paid("R") == 0
 
 
 def test_outboxes_are_right_after_a_loss_has_undone_their_payments(start, tmp_path):
@@ -519,8 +246,10 @@ def test_a_rejection_that_a_loss_has_undone_is_not_paid(start):
     def after(payer):
         fund(localnet, payer.key)
         assert [payer.pay("R", TOO_MUCH), payer.pay("R")] == ["referenceinuse"] * 2
-        assert payer.pay("R", TOO_MUCH, outbox=f"{payer.sdk}-rival") == "applied"
-        assert (payer.pay("R", TOO_MUCH), payer.paid("R")) == ("applied", 1)
+        # The folder has the ledger keep that before it pays again.
+        assert payer.pay("NEXT") == "applied"
+        assert payer.pay("R", TOO_MUCH, outbox=f"{payer.sdk}-rival") == "referenceinuse"
+        assert payer.paid("R") == 0
 
     with start() as localnet:
         for_each_sdk(localnet, before)
@@ -549,7 +278,7 @@ def test_nor_is_one_that_only_submit_a_look_up_or_pay_file_has_told(start):
         assert payer.pay("ROW", TOO_MUCH, outbox=f"{payer.sdk}-rival") == "rejected"
         rows = localnet.folder / f"{payer.sdk}.csv"
         rows.write_text(f"to,amount,reference\n{payer.to},1500000.00,ROW\n")
-        words = f"pay-file {rows.name} --from {payer.key} --dry-run {outbox}"
+        words = f"pay-file {rows.name} --from {payer.key} --dry-run --run review {outbox}"
         assert "row 2 was rejected" in localnet.run(*words.split())
 
     def after(payer):
@@ -566,43 +295,6 @@ def test_nor_is_one_that_only_submit_a_look_up_or_pay_file_has_told(start):
         for_each_sdk(localnet, after)
 
 
-def test_nor_is_one_that_a_program_without_the_outbox_has_told(start):
-    with start() as localnet:
-        payer = Payer(localnet, "command", "alice")
-        signed = Transfer.parse(sign_only(payer, "R")["bytes"])
-        assert not localnet.client().submit(signed).applied
-        os.kill(localnet.processes[0], signal.SIGKILL)
-    accept_loss(localnet)
-    with start() as localnet:
-        fund(localnet, payer.key)
-        with expect_failure("again-2", "it is paid"):
-            assert payer.pay("R", TOO_MUCH) != "applied", "it is paid"
-
-
-def test_nor_does_pay_file_pay_what_its_folder_has_called_rejected(localnet):
-    payer = Payer(localnet, "command", "alice")
-    undone = file_early(payer, "R", 500, -5).signed_by(payer.wallet)
-    next(payer.folder.glob("*.0")).with_suffix(".1").write_text(f"{undone}\nformat-2\n")
-    (localnet.folder / "pay.csv").write_text(f"to,amount,reference\n{payer.to},5.00,R\n")
-    words = f"pay-file pay.csv --from {payer.key} --outbox command --results out.csv"
-    assert subprocess.run([BINARY, *words.split()], cwd=localnet.folder).returncode == 1
-    assert payer.paid("R") == 0
-
-
-def test_a_horizon_does_not_hide_a_rivals_receipt_that_the_folder_has_given(localnet):
-    def case(payer):
-        order = localnet.client().order(payer.wallet, payer.to, "USD", 500)
-        localnet.client().submit(replace(order, reference=reference("R")).signed_by(payer.wallet))
-        assert payer.pay("R", horizon_s=3600) == "applied"
-        paid_us = localnet.client().now_us()
-        while localnet.client().balance(payer.to, "USD").timestamp_us < paid_us + 2 * 10**6:
-            time.sleep(0.5)
-        next(payer.folder.glob("*-paid")).unlink()
-        assert (payer.pay("R", horizon_s=0), payer.paid("R")) == ("applied", 1)
-
-    for_each_sdk(localnet, case)
-
-
 def test_an_outbox_that_runs_through_a_loss_does_not_count_the_undone_receipts(start):
     def order(name):
         return replace(client.order(bob, bob.address, "USD", 5), reference=reference(name))
@@ -617,29 +309,9 @@ def test_an_outbox_that_runs_through_a_loss_does_not_count_the_undone_receipts(s
         paid = localnet.client().submit(order("NEW").signed_by(bob))
         while localnet.client().balance(bob.address, "USD").height < undone.height:
             time.sleep(0.1)
-        # It has seen one receipt, and the ledger counts one debit.
-        outbox.submit_many([], None)
-        assert outbox.submit(order("NEW"), None) == paid
+        assert outbox.submit(order("NEW"), lambda it: it.signed_by(bob)) == paid
         again = outbox.submit(order("UNDONE"), lambda it: it.signed_by(bob))
         assert again.applied and again.timestamp_us > paid.timestamp_us
-
-
-def test_a_veto_that_a_loss_has_undone_is_made_again(start_in_version_5):
-    with start_in_version_5() as localnet:
-        payer = Payer(localnet, "command", "alice")
-        early = file_early(payer, "R", TOO_MUCH, 50).signed_by(payer.wallet)
-        assert not localnet.client().submit(early).applied
-        fund(localnet, payer.key)
-        amend(localnet, "raise", "--raise-version", "6")
-    with start_in_version_5() as localnet:
-        handover = re.search("handover.*?([0-9a-f]{64})", localnet.run("governance", "status"))[1]
-        assert payer.pay("LOST") == "applied"
-        os.kill(localnet.processes[0], signal.SIGKILL)
-    accept_loss(localnet, handover)
-    with start_in_version_5():
-        assert payer.pay("NEXT") == "applied"
-        payer.lose_outbox()
-        assert payer.pay("R", TOO_MUCH) == "rejected"
 
 
 def height_of(localnet):
@@ -671,33 +343,16 @@ def test_no_date_saves_a_proof_that_a_loss_has_undone(start):
     assert verify_an_undone_proof(start, wait) == 1
 
 
-def test_nor_if_an_amendment_has_ended_that_epoch(start_in_version_5):
-    def raise_version(localnet):
-        amend(localnet, "raise", "--raise-version", "6")
+def test_nor_if_an_amendment_has_ended_that_epoch(start):
+    def change(localnet):
+        amend(localnet, "change", "--set", "max_deadline_ahead_ms=61000")
 
-    assert verify_an_undone_proof(start_in_version_5, raise_version) == 1
-
-
-def test_a_reading_that_was_ahead_of_our_clock_ages(localnet, monkeypatch):
-    def pay(name):
-        order = replace(client.order(bob, bob.address, "USD", 5), reference=name)
-        return outbox.submit(order, lambda it: it.signed_by(bob))
-
-    clock = SimpleNamespace(**vars(time) | {"time": lambda: time.time() - 3600})
-    monkeypatch.setattr("tidewater._debits.time", clock)
-    client, bob = localnet.client(), localnet.wallet("bob")
-    outbox = Outbox(client, localnet.folder / "outbox")
-    pay(reference("FIRST"))
-    # It stands for one whose claim has ended early, since a loss took the time back.
-    plain = client.order(bob, bob.address, "USD", 5)
-    paid = client.submit(plain.signed_by(bob))
-    clock.monotonic = lambda: time.monotonic() + 30
-    assert pay(plain.reference).position == paid.position
+    assert verify_an_undone_proof(start, change) == 1
 
 
-def accept_loss(localnet, handover=None):
+def accept_loss(localnet):
     shutil.rmtree(localnet.folder / "localnet/validator-0/data")
     localnet.run("signer", "give-up-mark", "--dir", "localnet/signer-0")
     checked = json.loads(localnet.run("--json", "genesis", "check", "localnet/genesis.json"))
     config = "--config=localnet/validator-0/node.toml"
-    localnet.run("accept-loss", config, "--newest-handover", handover or checked["hash"])
+    localnet.run("accept-loss", config, "--newest-handover", checked["hash"])

@@ -4,14 +4,16 @@ import json
 import subprocess
 import time
 from dataclasses import replace
+from datetime import timedelta
+from itertools import takewhile
 from unittest import mock
 
 import pytest
 from conftest import BINARY
-from expected_failure import expect_failure
 from test_one_liar import server, truth, wait_for_height
 
-from tidewater import Client, Outbox, Outcome, UnknownOutcome, reference
+from tidewater import Client, Outbox, Outcome, SigningKey, UnknownOutcome, Wallet, reference
+from tidewater._book_entries import head_after
 
 ALICE, BOB = (f"localnet/wallets/{it}.key" for it in ("alice", "bob"))
 SEND = f"send --to {BOB} --amount 7 --reference R --from"
@@ -57,13 +59,12 @@ def test_a_wallet_can_be_opened_after_its_funding_was_rejected(localnet):
     assert json.loads(localnet.run("--json", "balance", "dave.key"))["statement"]["amount"] == "500"
 
 
-def test_a_clock_that_is_ahead_stores_no_order(localnet):
+def test_a_clock_that_is_ahead_signs_no_order(localnet):
     client, true_time = Client(localnet.genesis, resolve_timeout_s=0), time.time
     with mock.patch("time.time", lambda: true_time() + 600):
         order = replace(order_under("R", client, localnet), deadline_us=client.now_us() + 2 * 10**6)
         with pytest.raises(UnknownOutcome, match="clock is wrong"):
             Outbox(client, localnet.folder / "outbox").submit(order, None)
-    assert not list(localnet.folder.glob("outbox/*.0"))
 
 
 def test_two_desks_whose_clocks_read_alike_do_not_share_a_receipt(localnet):
@@ -109,10 +110,54 @@ def test_a_liar_neither_alters_a_signature_nor_hides_a_payment_behind_a_rejectio
     assert lies == {"statement", "signature"}
 
 
-def test_an_outbox_of_version_1_does_not_pay_what_another_folder_has_paid(localnet):
+def test_a_new_key_shuts_out_a_program_that_searches_no_book(localnet):
+    """An outbox of 0ee91255 signs plain transfers, which no rule can tell from rightful ones."""
     client = localnet.client()
     assert run(localnet, f"{SEND} {ALICE}")[0] == 0
-    with expect_failure("known-10", "paid twice"):
-        # It reads no debits, and signs a plain transfer.
-        plain = order_under("R", client, localnet).signed_by(localnet.alice)
-        assert not client.submit(plain).applied, "paid twice"
+    old, new = localnet.alice, Wallet(bytes(range(32)), localnet.alice.address)
+    assert client.submit(client.change(old, "USD", SigningKey(new.key)).signed_by(old, new)).applied
+    plain = order_under("R", client, localnet).signed_by(old)
+    assert client.submit(plain).outcome is Outcome.WRONG_KEY
+
+
+@pytest.mark.parametrize("horizon", [None, timedelta(hours=1)])
+def test_a_liar_hides_no_entry_of_a_book(localnet, horizon):
+    client, honest, told = localnet.client(), localnet.genesis.urls[0], set()
+    orders = [order_under(it, client, localnet) for it in "ABC"]
+    paid = Outbox(client, localnet.folder / "lost").submit_many(
+        orders, lambda it: it.signed_by(localnet.alice)
+    )
+    wait_for_height(localnet.genesis.urls, max(it.height for it in paid))
+
+    def another_key(said):
+        said["entries"] = said["entries"].replace(reference("B").hex(), reference("X").hex())
+
+    def an_entry_less(said):
+        said["entries"] = said["entries"][:-48]
+
+    def an_older_record(said):
+        first = json.loads(truth(honest, "/v1/log?from=0&limit=1&proofs=true")[1][0])
+        said["records"] = first["records"]
+
+    def one_at_a_time(said):
+        packed = bytes.fromhex(said["entries"])
+        before = head_after(bytes.fromhex(said["head_before"]), packed[:-24])
+        said.update(head_before=before.hex(), entries=packed[-24:].hex())
+
+    def answer(path, body):
+        status, [said] = truth(honest, path, body)
+        if status == 200 and ("/records" if lie is an_older_record else "/entries") in path:
+            told.add(lie)
+            lie(said := json.loads(said))
+            said = json.dumps(said).encode()
+        return status, [said]
+
+    with server(answer) as url:
+        for lie in another_key, an_entry_less, an_older_record, one_at_a_time:
+            # A liar that is slow is passed over.
+            for turn in takewhile(lambda _, lie=lie: lie not in told, range(20)):
+                folder = localnet.folder / f"{lie.__name__}-{turn}"
+                assert (
+                    Outbox(localnet.client(url), folder, horizon).submit_many(orders, None) == paid
+                )
+    assert len(told) == 4

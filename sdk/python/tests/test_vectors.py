@@ -203,7 +203,7 @@ def test_amount(vector: Any) -> None:
 def test_references() -> None:
     for vector in VECTORS["references"]:
         assert reference(vector["text"]).hex() == vector["reference"]
-        assert reference_text(reference(vector["text"])) == vector["shown"]
+        assert reference_text(bytes.fromhex(vector["reference"])) == vector["shown"]
 
 
 @pytest.mark.parametrize("vector", VECTORS["governance"], ids=lambda vector: [*vector["entry"]][0])

@@ -41,10 +41,6 @@ class Book:
         # By key, when an order of this process ended that the copy has yet to show.
         self._expected: dict[bytes, float] = {}
 
-    @property
-    def since_us(self) -> int:
-        return self._extent.since_us
-
     def search(self, key: bytes, after: float = -math.inf) -> Entry | bytes:
         """The key's entry, or else the head to claim. Both are from `after` that monotonic time."""
         after = max(after, time.monotonic() - _MAX_AGE_S, self._expected.get(key, after))

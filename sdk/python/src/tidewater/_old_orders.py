@@ -11,7 +11,7 @@ from ._used import BEYOND_ANY_LIFETIME_US, Used, look_up
 from .client import Client
 from .errors import Expired
 from .proofs import Outcome
-from .transfer import Transfer
+from .transfer import Transfer, debited_by
 
 # Ends a file unless its release called every rejection final.
 _FORMAT_MARK = "format-2"
@@ -37,6 +37,14 @@ class OldOrder(NamedTuple):
         if not record or record.receipt.outcome is Outcome.DUPLICATE_REFERENCE:
             return Used(id, None) if self.was_told else None
         return Used(id, record) if record.paid or self.is_early or self.was_told else None
+
+    def answer_to_carry(self, client: Client) -> Used | None:
+        """The same, unless it is an applied payment, which is among the wallet's debits."""
+        is_payment = bool(debited_by(self.transfer.order))
+        if is_payment and not (self.is_early or self.was_told):
+            return None
+        used = self.final_answer(client)
+        return None if used and used.is_paid and is_payment else used
 
 
 class OldOrders:

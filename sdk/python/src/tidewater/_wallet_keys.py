@@ -65,8 +65,7 @@ class WalletKeys:
             # A damaged file is an error for its own key only.
             with suppress(ValueError):
                 old = self._old.latest(key)
-                is_recent = old and old.transfer.order.deadline_us >= self.book.since_us
-                if old and is_recent and (used := old.final_answer(self._client)):
+                if old and (used := old.answer_to_carry(self._client)):
                     answers[key] = used.id
         with suppress(OSError):
             self.told.add(answers)
