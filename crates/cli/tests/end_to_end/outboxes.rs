@@ -27,17 +27,15 @@ async fn order(folder: &Folder, client: &Client, reference: &str, amount: u64) -
 fn a_reference_is_paid_once_after_its_outbox_is_restored_or_lost() {
     let folder = Folder::new();
     let _network = folder.localnet(4);
-    std::fs::create_dir(folder.path("backup")).unwrap();
-    for file in folder.path("localnet/outbox").read_dir().unwrap().map(Result::unwrap) {
-        std::fs::copy(file.path(), folder.path("backup").join(file.file_name())).unwrap();
-    }
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.args(["-r", "localnet/outbox", "backup"]).current_dir(folder.path("")).status().unwrap().success());
     let send = format!("--json send --from {ALICE} --to {BOB} --reference INV-42 --amount");
     let paid = folder.run(&format!("{send} 1 --valid-for 50s")).json(0);
     for outbox in ["backup", "new"] {
         folder.run(&format!("{send} 2 --outbox {outbox}")).assert_fails_with("other contents");
         assert_eq!(folder.run(&format!("{send} 1 --outbox {outbox}")).json(0)["id"], paid["id"]);
     }
-    // So it was the statement that stopped them, and not a claim, which would soon have ended.
+    // So it was their search that stopped them, and not the window, which would soon have passed.
     let later = folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
     assert_eq!(later["receipt"]["inclusion"]["entry"]["position"], 2);
 }
@@ -137,7 +135,7 @@ fn an_outbox_signs_nothing_for_a_wallet_that_it_may_not_read() {
     folder.run(&format!("--json wallet replace-key --key {ALICE} --new new.key")).json(0);
     let send =
         |key| folder.run(&format!("--json send --from {key} --to {BOB} --amount 1 --reference R"));
-    send(ALICE).assert_fails_with("must read the statements");
+    send(ALICE).assert_fails_with("must read the book");
 }
 
 #[test]

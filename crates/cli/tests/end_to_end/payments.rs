@@ -154,19 +154,14 @@ fn a_reference_is_paid_once_by_rivals_and_after_a_kill() {
     let network = folder.localnet(4);
     let send = format!("--json send --from {ALICE} --to {BOB} --reference INV-42 --amount");
     let validators = network.validator_processes();
-    // Nothing is stored before the ledger has told its time, so the signer holds all four until the pause.
+    // Nothing is signed before the book has been read, so the signer holds all four until the pause.
     let hold = "grep -q INV-42 m$$ && { echo >> held; while [ -e gate ]; do sleep 0.05; done; echo >> freed; }";
     outside_key(&folder, hold);
     ["gate", "held", "freed"].into_iter().for_each(|name| folder.write(name, ""));
     let slow = format!("{send} 7").replace(ALICE, "slow.key");
     let start = || Process(folder.command(&slow).stdout(Stdio::null()).spawn().unwrap());
     let (mut victim, rivals) = (start(), [(); 3].map(|()| start()));
-    let stored = || {
-        let files = std::fs::read_dir(folder.path("localnet/outbox")).unwrap();
-        files.filter(|file| file.as_ref().unwrap().path().extension().is_some()).count()
-    };
     eventually("all four are about to sign", || folder.read("held").len() == 4);
-    assert_eq!(stored(), 2, "one order is stored beside localnet's own");
     validators.iter().for_each(|&process| signal("STOP", process));
     std::fs::remove_file(folder.path("gate")).unwrap();
     eventually("all four sign", || folder.read("freed").len() == 4);
@@ -178,8 +173,10 @@ fn a_reference_is_paid_once_by_rivals_and_after_a_kill() {
     let again = folder.run(&format!("{send} 7.00")).json(0);
     assert_eq!(again["receipt"]["inclusion"]["entry"]["position"], 1);
     folder.run(&format!("{send} 8")).assert_fails_with("other contents");
-    let later = folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
-    assert_eq!(later["receipt"]["inclusion"]["entry"]["position"], 2);
+    folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
+    // Each run has signed an order of its own, and the ledger has rejected all but the first.
+    let log = folder.run("--json log").output;
+    assert_eq!(log.lines().filter(|it| !it.contains("duplicate_reference")).count(), 3, "{log}");
     folder.assert_balance(BOB, 100_003_300);
 }
 

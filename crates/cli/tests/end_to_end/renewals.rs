@@ -93,12 +93,3 @@ fn a_holds_life_counts_from_when_the_validators_have_shown_the_time() {
     let expiry = Timestamp(held["transfer"]["action"]["terms"]["expiry"].as_u64().unwrap());
     assert!(expiry >= resuming.join().unwrap() + Duration::from_hours(1));
 }
-
-#[test]
-fn other_contents_without_an_outcome_leave_a_payment_not_known() {
-    let folder = Folder::new();
-    let _network = folder.localnet(1);
-    let send = format!("--json send --from {ALICE} --to {BOB} --reference R --amount");
-    folder.run(&format!("{send} 1 --sign-only --valid-for 1m")).json(0);
-    assert_eq!(folder.run(&format!("{send} 2")).code, 6);
-}

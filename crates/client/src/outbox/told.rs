@@ -113,7 +113,7 @@ fn append(path: &Path, text: &str) -> io::Result<()> {
     fs::create_dir_all(path.with_file_name(""))?;
     let mut file = OpenOptions::new().append(true).create(true).open(path)?;
     file.write_all(text.as_bytes())?;
-    file.sync_data()?;
+    file.sync_all()?;
     sync_name(path)
 }
 

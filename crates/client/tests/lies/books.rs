@@ -219,7 +219,7 @@ async fn an_earlier_debit_that_a_loss_has_replaced_is_read_again() {
 async fn a_running_outbox_reads_again_what_no_longer_leads_to_the_head() {
     let (log, folder) = (Log::new(1, [Duration::ZERO; 5]), tempfile::tempdir().unwrap());
     let outbox = Outbox::new(log.client(Lie::None).await, folder.path());
-    for (kept, later) in [(5, &[][..]), (4, &[5]), (2, &[6]), (1, &[7, 8, 3, 2])] {
+    for (kept, later) in [(5, &[][..]), (4, &[5]), (2, &[6, 7, 8]), (1, &[7, 8, 3, 2, 5])] {
         log.records.lock().unwrap().truncate(kept);
         later.iter().for_each(|&name| log.pay(name, Duration::ZERO));
         let records = log.records.lock().unwrap().clone();
