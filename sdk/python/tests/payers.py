@@ -19,9 +19,9 @@ ANSWERS = {0: "applied", 3: "rejected", 4: "expired", 5: "refused", 6: "unknown"
 PROVIDER = "localnet/wallets/provider.key"
 
 
-def for_each_sdk(localnet, case):
+def for_each_sdk(localnet, case, commands_wallet="alice"):
     """Runs the case for all three at once, each with a wallet and a folder of its own."""
-    names = {"command": "alice", "python": "bob", "java": "carol"}
+    names = {"command": commands_wallet, "python": "bob", "java": "carol"}
     with ThreadPoolExecutor(3) as threads:
         runs = {it: threads.submit(case, Payer(localnet, it, name)) for it, name in names.items()}
     for sdk, run in runs.items():

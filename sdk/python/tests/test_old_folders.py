@@ -4,12 +4,17 @@ import os
 import signal
 import subprocess
 from dataclasses import replace
+from functools import partial
 
+import payers
 from conftest import BINARY
-from payers import Payer, for_each_sdk
+from payers import Payer
 from test_references import TOO_MUCH, accept_loss, fund
 
 from tidewater import Transfer, reference
+
+# Alice has made the first payment of the network, so her book is open already.
+for_each_sdk = partial(payers.for_each_sdk, commands_wallet="provider")
 
 
 def old_order(payer, name, cents, ahead_s=50, claims=False, **changes):
@@ -90,6 +95,15 @@ def test_what_old_claims_have_used_up_is_found_without_the_folder(localnet):
     for_each_sdk(localnet, case)
 
 
+def test_a_fee_just_before_an_old_outboxs_payment_does_not_hide_it(localnet):
+    def case(payer):
+        assert localnet.client().submit(old_order(payer, "R", 7)).applied
+        assert localnet.client().submit(old_order(payer, "R", 500, claims=True)).applied
+        assert (payer.pay("R"), payer.paid("R")) == ("applied", 2)
+
+    for_each_sdk(localnet, case)
+
+
 def test_an_old_order_without_an_outcome_is_never_paid_beside_its_repeat(localnet):
     def case(payer):
         names = ["SAME", "OTHER", "WRONG-CLOCK"]
@@ -121,7 +135,7 @@ def test_a_told_rejection_that_the_log_lacks_is_not_paid(localnet):
 
 
 def test_pay_file_heeds_them_too(localnet):
-    payer = Payer(localnet, "command", "alice")
+    payer = Payer(localnet, "command", "provider")
     reject_early(payer, "EARLY")
     file(payer, old_order(payer, "UNDONE", TOO_MUCH, -5, True), is_early=False, is_told=True)
     fund(localnet, payer.key, "4000000")

@@ -74,8 +74,10 @@ class Run:
             answer, receipt = getattr(self, step["do"])(step) or (None, None)
         except ReferenceInUse:
             answer, receipt = "conflict", None
-        except (Expired, Refused):
+        except Expired:
             answer, receipt = "unpaid", None
+        except Refused as refusal:
+            answer, receipt = "hold_ended" if refusal.reason == "no_hold" else "unpaid", None
         expected = step.get("expect", answer)
         assert answer in (expected if isinstance(expected, list) else [expected]), step
         if "reason" in step:

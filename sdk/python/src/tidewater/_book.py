@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ._accounts import Accounts
 from ._book_cache import BookCache, Extent
-from ._book_entries import Entry, first_head
+from ._book_entries import Entry, first_head, rank
 from ._book_reads import BookReads
 from .errors import Unavailable
 from .proofs import BookStatus
@@ -147,6 +147,7 @@ class Book:
     def _add(self, extent: Extent, entries: list[Entry], read_at: float) -> None:
         with self._lock:
             for key, word in entries:
-                self._words[key] = min(word, self._words.get(key, word))
+                if (known := self._words.setdefault(key, word)) != word:
+                    self._words[key] = min(known, word, key=rank)
             self._extent, self._read_at = extent, read_at
             self._expected = {key: at for key, at in self._expected.items() if at > read_at}

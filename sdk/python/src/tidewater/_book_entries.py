@@ -7,28 +7,29 @@ from typing import NamedTuple, Self
 
 from ._address import address_bytes
 from ._codec import text
-from ._deadline_claims import counts_for
+from ._deadline_claims import counts_for, has_claim
 from .proofs import Record
 
 _LAYOUT = struct.Struct("<16sQ")
 _UNPAID, _OPENING = 1 << 63, 1 << 62
+# Only in a copy: an earlier debit that an outbox has made, and may have told as the answer.
+_BY_OUTBOX = 1 << 61
 _HEAD_BYTES = 20
 
 
 class Entry(NamedTuple):
-    """Of a key's entries the least answers: the first that is paid, or else the first."""
-
     key: bytes
     word: int
     """The position, with a flag for "unpaid" and one for an opening entry."""
 
     @classmethod
     def of(cls, key: bytes, record: Record) -> Self:
-        return cls(key, record.receipt.position | (0 if record.paid else _UNPAID))
+        flags = _UNPAID * (not record.paid) | _BY_OUTBOX * has_claim(record.transfer)
+        return cls(key, record.receipt.position | flags)
 
     @property
     def position(self) -> int:
-        return self.word % _OPENING
+        return self.word % _BY_OUTBOX
 
     @property
     def is_paid(self) -> bool:
@@ -51,9 +52,14 @@ class Entry(NamedTuple):
         """Whether this record has made it. After an accepted loss, another may have its place."""
         order = record.transfer.order
         keys = [it.key for it in order.claims if order.signers[it.signer].wallet == wallet]
-        if not order.claims and counts_for(wallet, record.transfer):
-            keys = [order.reference]
-        return self.key in keys and self == Entry.of(self.key, record)
+        keys += [order.reference] * counts_for(wallet, record.transfer)
+        is_same = (self.position, self.is_paid) == (record.receipt.position, record.paid)
+        return is_same and self.key in keys
+
+
+def rank(word: int) -> int:
+    """Of a key's entries the least answers: a paid one, then an old outbox's, then the first."""
+    return word ^ _BY_OUTBOX
 
 
 def pack(entries: Iterable[Entry]) -> bytes:

@@ -37,8 +37,12 @@ def is_payer(wallet: str, transfer: Transfer) -> bool:
 
 
 def counts_for(wallet: str, debit: Transfer) -> bool:
-    """The same for one of its debits. The end of a hold counts only if an outbox has made it."""
-    return is_payer(wallet, debit) and (has_claim(debit) or bool(debited_by(debit.order)))
+    """The same for one of its debits. The end of a hold counts only if an outbox has made it.
+
+    One with explicit claims counts only in the books that those name.
+    """
+    is_payment = has_claim(debit) or bool(debited_by(debit.order))
+    return is_payment and is_payer(wallet, debit) and not debit.order.claims
 
 
 def debited_accounts(record: Record, chain: Chain) -> set[tuple[str, str]]:

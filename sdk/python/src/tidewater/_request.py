@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
-from ._book_entries import Entry
+from ._book_entries import Entry, rank
 from ._deadline_claims import not_claiming
 from ._used import Used, used_by
 from ._wallet_keys import WalletKeys
@@ -86,7 +86,7 @@ class Request:
                     found.append((payer, result))
                 else:
                     self._heads[payer.wallet] = result
-        self.wanted = min(found, key=lambda it: it[1], default=None)
+        self.wanted = min(found, key=lambda it: rank(it[1].word), default=None)
 
     def conclude(self, record: Record | None) -> None:
         """Ends the request, unless an order is to be signed. `record` is the `wanted` one."""

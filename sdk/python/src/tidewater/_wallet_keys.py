@@ -52,7 +52,7 @@ class WalletKeys:
             state = self.book.generation, self._client.epochs.newest.epoch
             if state != self._carried or time.monotonic() >= self._retry_at:
                 self._tell_old_answers()
-                owed = {it: self.told.ids[it] for it in self._lacked(list(self.told.ids))}
+                owed = {key: id for key, id in self.told.ids.copy().items() if self._is_lacked(key)}
                 is_done = not owed or note(owed)
                 self._carried = state
                 self._retry_at = math.inf if is_done else time.monotonic() + _CARRY_RETRY_S
@@ -61,7 +61,7 @@ class WalletKeys:
         if not self._old.keys or self._old_are_read.exists():
             return
         answers = dict[bytes, bytes]()
-        for key in self._lacked(list(self._old.keys)):
+        for key in filter(self._is_unpaid, self._old.keys):
             # A damaged file is an error for its own key only.
             with suppress(ValueError):
                 old = self._old.latest(key)
@@ -72,8 +72,11 @@ class WalletKeys:
             self._old_are_read.parent.mkdir(exist_ok=True)
             self._old_are_read.touch()
 
-    def _lacked(self, keys: list[bytes]) -> list[bytes]:
-        return [it for it in keys if isinstance(self.book.search(it), bytes)]
+    def _is_lacked(self, key: bytes) -> bool:
+        return isinstance(self.book.search(key), bytes)
+
+    def _is_unpaid(self, key: bytes) -> bool:
+        return isinstance(found := self.book.search(key), bytes) or not found.is_paid
 
     def _since_us(self, ledger_time_us: int) -> int:
         """Wrong clocks can leave the ledger's time far ahead, and no payment must age by that."""
