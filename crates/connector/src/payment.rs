@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tidewater_client::{OutboxAnswer, OutboxError, SubmitError, Used};
+use tidewater_client::{OutboxAnswer, OutboxError, SubmitError, Used, hold_life};
 use tidewater_protocol::{Order, Outcome, Receipt, Rejection, Timestamp, Transfer, TransferId};
 use utoipa::ToSchema;
 
@@ -123,7 +123,11 @@ impl Payment {
     pub(crate) fn told(used: &Used, order: &Order) -> Self {
         let (id, has_paid) = (used.id(), used.is_paid());
         let reason = match used {
-            Used::Settled(_, receipt) if used.is_repeat(order) => return Self::settled(receipt),
+            Used::Settled(sent, receipt)
+                if used.is_repeat(order) && hold_life::is_repeat(order, sent) =>
+            {
+                return Self::settled(receipt);
+            }
             Used::Settled(..) if used.is_note() => OutboxError::Cancelled(id),
             Used::Settled(..) => OutboxError::ReferenceInUse(id),
             Used::Undone(_) => OutboxError::Undone(id),
