@@ -11,6 +11,7 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 These have no marked test.
 
 - By reading, undone blocks can return before version 6: if a member that never accepted the loss rebuilds from an undone archive, if its objects are copied late into a current archive, or if the accepting member's clock is behind those blocks.
+  G18 leaves only the time between that loss and the raise, in which this build takes no payment that could be lost. A restored member could still give undone receipts then. The upgrade's steps say to raise the version before any restore.
 
 ## Under load
 
