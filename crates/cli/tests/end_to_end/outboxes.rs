@@ -1,5 +1,6 @@
 //! A reference is paid once, whatever becomes of the folder that remembers it.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -11,6 +12,7 @@ use tidewater_protocol::{
 };
 use tokio::sync::Barrier;
 
+use crate::feed::network_that_can_go_back;
 use crate::harness::{ALICE, BOB, Folder};
 
 const PROVIDER: &str = "localnet/wallets/provider.key";
@@ -28,7 +30,13 @@ fn a_reference_is_paid_once_after_its_outbox_is_restored_or_lost() {
     let folder = Folder::new();
     let _network = folder.localnet(4);
     let mut copy = std::process::Command::new("cp");
-    assert!(copy.args(["-r", "localnet/outbox", "backup"]).current_dir(folder.path("")).status().unwrap().success());
+    assert!(
+        copy.args(["-r", "localnet/outbox", "backup"])
+            .current_dir(folder.path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
     let send = format!("--json send --from {ALICE} --to {BOB} --reference INV-42 --amount");
     let paid = folder.run(&format!("{send} 1 --valid-for 50s")).json(0);
     for outbox in ["backup", "new"] {
@@ -94,9 +102,9 @@ fn an_order_in_flight_is_not_paid_after_another_outbox_has_paid_its_reference() 
     folder.assert_balance(BOB, BOBS_BALANCE + 100);
 }
 
-/// Version 1 stored plain transfers, which claim nothing.
+/// Version 1 stored plain transfers, which the ledger does not check.
 #[tokio::test]
-async fn an_order_that_claims_nothing_is_taken_up_and_is_found_without_its_outbox() {
+async fn an_earlier_order_that_claims_nothing_is_waited_for_and_is_found_without_its_outbox() {
     let folder = Folder::new();
     let _network = folder.localnet(1);
     let (client, key) = (folder.client(), folder.wallet(ALICE));
@@ -105,8 +113,112 @@ async fn an_order_that_claims_nothing_is_taken_up_and_is_found_without_its_outbo
     let name = format!("localnet/outbox/{}-{}-{}.0", order.network, key.id(), order.reference);
     folder.write(&name, hex::encode(old.bytes()));
     let store = async |name| Outbox::new(client.clone(), folder.path(name)).store(&order).await;
-    client.submit(key.cosign(&old).unwrap()).await.unwrap();
-    assert!(matches!(store("new").await, Ok(Stored::Settled(it, _)) if it.id() == old.id()));
+    let landing_late = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        client.submit(key.cosign(&old).unwrap()).await.unwrap();
+        store("new").await
+    };
+    let (waited, found) = tokio::join!(store("localnet/outbox"), landing_late);
+    for stored in [waited, found] {
+        assert!(matches!(stored, Ok(Stored::Settled(it, _)) if it.id() == old.id()));
+    }
+}
+
+#[test]
+fn a_damaged_file_of_an_earlier_release_stops_only_its_own_reference() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let (network, alice) =
+        (folder.genesis().committee().unwrap().network(), folder.wallet(ALICE).id());
+    let name =
+        format!("localnet/outbox/{network}-{alice}-{}.0", Reference::from_text("OLD").unwrap());
+    folder.write(&name, "1154");
+    let send =
+        |key| folder.run(&format!("send --from {ALICE} --to {BOB} --amount 1 --reference {key}"));
+    assert_eq!([send("NEW").code, send("OLD").code], [0, 6]);
+    send("OLD").assert_fails_with(&name);
+}
+
+/// Each plain payment changes the head of a book that is not open.
+#[tokio::test]
+async fn an_order_that_goes_stale_while_it_is_signed_is_signed_again() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let (client, key, signatures) = (folder.client(), folder.wallet(BOB), Cell::new(0));
+    let sign = async |transfer: &Transfer| {
+        signatures.set(signatures.get() + 1);
+        let plain = client.order(key.id(), Currency::USD, 1).await;
+        client.submit(key.sign(&plain).unwrap()).await.unwrap();
+        key.cosign(transfer).map_err(OutboxError::from)
+    };
+    let leg =
+        Leg { from: key.id(), to: folder.wallet(ALICE).id(), currency: Currency::USD, amount: 500 };
+    let order = client
+        .order_for(vec![Signatory::first_key_of(key.id())], Action::Pay { legs: vec![leg] })
+        .await;
+    let outbox = Outbox::new(client.clone(), folder.path("outbox"));
+    let receipt = outbox.submit(&order, sign).await.unwrap().1.unwrap();
+    assert_eq!((receipt.entry().outcome, signatures.get()), (Outcome::Applied, 2));
+    folder.assert_balance(BOB, BOBS_BALANCE - 500);
+}
+
+#[test]
+fn each_no_that_was_told_outlasts_a_loss_and_then_its_folder() {
+    let folder = Folder::new();
+    let (localnet, go_back) = network_that_can_go_back(&folder);
+    folder.run("--json wallet new new.key").json(0);
+    // A cent is too little to open an account.
+    let send = |key: &str, options: &str| {
+        folder.run(&format!(
+            "--json send --from {ALICE} --to new.key --amount 0.01 --reference {key} {options}"
+        ))
+    };
+    send("SENT", "").json(3);
+    for (key, options) in
+        [("SUBMITTED", ""), ("FETCHED", "--outbox elsewhere"), ("UNTOLD", "--outbox elsewhere")]
+    {
+        folder.write(key, send(key, "--sign-only").output);
+        let id = folder.run(&format!("--json submit {key} {options}")).json(3)["id"].take();
+        if key == "FETCHED" {
+            folder.run(&format!("--json receipt get {}", id.as_str().unwrap())).json(3);
+        }
+    }
+    folder.run(&format!("--json cancel --from {ALICE} --reference CANCELLED")).json(0);
+    assert!(!folder.path("elsewhere").exists());
+    let _localnet = go_back(localnet);
+    folder.run(&format!("--json send --from {ALICE} --to new.key --amount 5")).json(0);
+    for options in ["", "--outbox new"] {
+        for key in ["SENT", "SUBMITTED", "FETCHED", "CANCELLED"] {
+            send(key, options).assert_fails_with("accepted a loss");
+        }
+    }
+    // No file and no block has that rejection (docs/promises.md).
+    send("UNTOLD", "").json(0);
+    folder.assert_balance("new.key", 501);
+}
+
+#[test]
+fn a_statement_shows_a_long_reference_and_cancel_says_what_came_first() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let key = "--reference INVOICE-2027-000000042";
+    folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1 {key}")).json(0);
+    for options in ["", "--csv"] {
+        assert!(
+            folder
+                .run(&format!("statement {BOB} {options}"))
+                .output
+                .contains("INVOICE-2027-000000042")
+        );
+    }
+    let [late, in_time] =
+        [key, "--reference FREE"].map(|it| folder.run(&format!("cancel --from {ALICE} {it}")));
+    assert!(late.code == 9 && late.output.starts_with("Too late"), "{}", late.output);
+    assert!(
+        in_time.code == 0 && in_time.output.starts_with("Nothing was paid"),
+        "{}",
+        in_time.output
+    );
 }
 
 #[test]
