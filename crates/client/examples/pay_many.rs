@@ -13,8 +13,10 @@ use tidewater_protocol::{
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
-/// How many are signed together, and how many an outbox has under way.
+/// How many are signed together.
 const GROUP: usize = 512;
+/// How many an outbox has under way. Divided by the wait for a receipt, that limits its rate.
+const UNDER_WAY: usize = 8192;
 
 #[tokio::main]
 async fn main() -> Result {
@@ -65,7 +67,7 @@ async fn by_outbox(client: &Client, key: &WalletKey, payees: &[WalletId]) -> Res
         let sign = async |it: &Transfer| Result::Ok(key.cosign(it)?);
         check(&*outbox.submit(&order.await, sign).await?.1?)
     };
-    stream::iter(payees.iter().copied()).map(&pay).buffer_unordered(GROUP).try_collect().await
+    stream::iter(payees.iter().copied()).map(&pay).buffer_unordered(UNDER_WAY).try_collect().await
 }
 
 async fn by_grpc(client: &Client, key: &WalletKey, payees: &[WalletId]) -> Result {

@@ -7,11 +7,12 @@ use tidewater_protocol::{
 };
 
 use crate::driver::{self, Gauges, Orders};
+use crate::lane::Lane;
 use crate::roster::Directory;
 use crate::waits::TURN;
 use crate::{
     ClientConfig, Completions, ConfigError, Counters, Failure, FullId, Network, ReadError, Reason,
-    Refusal, Route, Submission, SubmitError, Submitter, Validator, pipeline,
+    Refusal, SubmitError, Submitter, Validator, pipeline,
 };
 
 /// A connection to a whole network. Clones share everything, including what
@@ -23,6 +24,7 @@ struct Shared {
     directory: Arc<Directory>,
     orders: Orders,
     gauges: Gauges,
+    lane: Lane,
 }
 
 impl Client {
@@ -33,7 +35,7 @@ impl Client {
         let config = ClientConfig { max_in_flight: config.max_in_flight.max(1), ..config };
         let directory = Directory::new(network, config)?;
         let (orders, gauges) = driver::start(directory.clone());
-        Ok(Self(Arc::new(Shared { directory, orders, gauges })))
+        Ok(Self(Arc::new(Shared { directory, orders, gauges, lane: Lane::start() })))
     }
 
     /// Asks the validators and the seeds for newer handovers, now. A client does that by itself
@@ -67,28 +69,16 @@ impl Client {
     /// Submitting the same transfer again, at any time and from any process,
     /// is safe and gives the same outcome.
     pub async fn submit(&self, transfer: Transfer) -> Result<Verified<Receipt>, SubmitError> {
-        self.note_sent(&transfer);
-        self.submit_unnoted(transfer).await
+        // The caller may stop waiting or crash, and ask by the bare id.
+        self.submit_noting(transfer, true).await
     }
 
-    /// The caller may stop waiting or crash, and ask by the bare id.
-    pub(crate) fn note_sent(&self, transfer: &Transfer) {
-        if transfer.network() == self.network().committee().network() {
-            self.network().sent_ids.add(transfer.id());
-            self.network().trust.file.iter().for_each(|it| crate::sent_ids::note(it, transfer));
-        }
-    }
-
-    pub(crate) async fn submit_unnoted(
+    pub(crate) async fn submit_noting(
         &self,
         transfer: Transfer,
+        is_noted: bool,
     ) -> Result<Verified<Receipt>, SubmitError> {
-        let (submitter, mut completions) = pipeline::open(self.clone(), 1);
-        let submission = Submission { transfer: transfer.clone(), route: Route::Any, tag: 0 };
-        submitter.enqueue(vec![submission]).await;
-        drop(submitter);
-        let completion = completions.next().await.and_then(|mut all| all.pop());
-        match completion.map_or(Err(Failure::Unanswered), |completion| completion.result) {
+        match self.0.lane.submit(self.clone(), transfer.clone(), is_noted).await {
             Ok(receipt) => Ok(receipt),
             Err(Failure::Refused(refusal)) if self.is_verdict(refusal, &transfer) => {
                 Err(SubmitError::Refused(refusal))

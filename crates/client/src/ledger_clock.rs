@@ -61,6 +61,9 @@ impl Client {
     pub async fn now(&self) -> Timestamp {
         self.directory().stay_current().await;
         let clock = &self.network().clock;
+        if *clock.hinted_lead.lock() <= HARMLESS_LEAD {
+            return clock.for_a_deadline();
+        }
         let mut read_at = clock.read_at.lock().await;
         let lead = *clock.hinted_lead.lock();
         if lead > HARMLESS_LEAD && read_at.is_none_or(|at| at.elapsed() >= LEAST_GAP) {

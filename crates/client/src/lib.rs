@@ -39,6 +39,7 @@ mod finality;
 mod full_id;
 pub mod hold_life;
 mod holds;
+mod lane;
 mod ledger_clock;
 mod lifetime;
 mod link;

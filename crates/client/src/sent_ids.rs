@@ -19,15 +19,21 @@ const FULL_BYTES: u64 = 10_000_000;
 
 /// Notes a transfer in the folder of the file `beside`, if that can be written.
 pub fn note(beside: &Path, transfer: &Transfer) {
-    let _ = append(beside, transfer.into());
+    note_all(beside, &[transfer.into()]);
 }
 
-fn append(beside: &Path, id: FullId) -> io::Result<()> {
+pub(crate) fn note_all(beside: &Path, ids: &[FullId]) {
+    if !ids.is_empty() {
+        let _ = append(beside, ids);
+    }
+}
+
+fn append(beside: &Path, ids: &[FullId]) -> io::Result<()> {
     let [new, old] = FILES.map(|name| beside.with_file_name(name));
     new.parent().map_or(Ok(()), fs::create_dir_all)?;
     // Whoever has an id can read its transfer.
     let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&new)?;
-    file.write_all(format!("{id}\n").as_bytes())?;
+    file.write_all(String::from_iter(ids.iter().map(|id| format!("{id}\n"))).as_bytes())?;
     if file.metadata()?.len() > FULL_BYTES { fs::rename(new, old) } else { Ok(()) }
 }
 

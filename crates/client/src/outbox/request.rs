@@ -189,10 +189,7 @@ impl<'a> Request<'a> {
     /// refusal waits for its deadline. "Busy" does not: the caller must hear that at once.
     async fn submit(&self, sent: &Transfer) -> Result<Verified<Receipt>, SubmitError> {
         let client = &self.outbox.client;
-        if self.notes_ids {
-            client.note_sent(sent);
-        }
-        match client.submit_unnoted(sent.clone()).await {
+        match client.submit_noting(sent.clone(), self.notes_ids).await {
             Err(SubmitError::Refused(refusal)) if refusal.reason != Reason::Busy => {
                 Box::pin(client.outlast_refusal(sent, refusal)).await
             }
