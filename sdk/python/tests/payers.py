@@ -38,7 +38,7 @@ class Payer:
         self.folder = localnet.folder / sdk
 
     def lose_outbox(self):
-        shutil.rmtree(self.folder)
+        shutil.rmtree(self.folder, ignore_errors=True)
 
     def paid(self, reference):
         """How often its statement has a payment to Maria, or to the provider, under this name."""

@@ -97,7 +97,7 @@ def test_what_old_claims_have_used_up_is_found_without_the_folder(localnet):
 
 def test_a_fee_just_before_an_old_outboxs_payment_does_not_hide_it(localnet):
     def case(payer):
-        assert localnet.client().submit(old_order(payer, "R", 7)).applied
+        assert localnet.client().submit(old_order(payer, "R", 700)).applied
         assert localnet.client().submit(old_order(payer, "R", 500, claims=True)).applied
         assert (payer.pay("R"), payer.paid("R")) == ("applied", 2)
 

@@ -21,7 +21,7 @@ ISSUER = "localnet/wallets/issuer.key"
 SLOW_SIGNER = """
 import pathlib, sys, time, tidewater
 message, gate = sys.stdin.buffer.read(), pathlib.Path(sys.argv[2])
-if message[:2] != b"\\x11G":
+if message[:2] in (b"\\x11B", b"\\x11C"):
     gate.touch()
     while gate.exists():
         time.sleep(0.05)
