@@ -82,6 +82,9 @@ public sealed interface Action {
     }
   }
 
+  /** Moves nothing. It uses up the keys that its order claims, and leaves them unpaid. */
+  record Note() implements Action {}
+
   /** A kind that is newer than this library. */
   record Other(Bytes bytes) implements Action {}
 }

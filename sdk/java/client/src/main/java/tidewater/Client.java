@@ -32,7 +32,7 @@ public final class Client implements AutoCloseable {
   private final Map<Party, Wallet> payers = new ConcurrentHashMap<>();
   private final Epochs epochs;
   final InstantSource clock;
-  private final Roster roster;
+  final Roster roster;
   final Reads reads;
   final Lifetimes lifetimes = new Lifetimes();
   private final Pipeline pipeline;
@@ -163,6 +163,12 @@ public final class Client implements AutoCloseable {
     return end(who, hold, new Action.Release(HoldTerms.of(hold), hold.id()));
   }
 
+  /** An order that moves nothing. Through an {@link Outbox}, it uses up the reference, and leaves it unpaid. */
+  public Order note(Wallet wallet, Reference reference) {
+    payers.put(wallet.party(), wallet);
+    return order(List.of(wallet.party()), new Action.Note()).withReference(reference);
+  }
+
   private Order end(Wallet who, Transfer hold, Action.Ending ending) {
     return order(List.of(who.party()), ending).withMemo(hold.order().memo());
   }
@@ -257,23 +263,13 @@ public final class Client implements AutoCloseable {
    * way, so sign each just before you give it. The future fails with a {@link NoReceiptException}.
    */
   public CompletableFuture<Receipt> submitAsync(Transfer transfer) throws InterruptedException {
-    return send(transfer, true);
-  }
-
-  /** For an outbox, which could pass "busy" on only after the deadline, and so tries until then. */
-  CompletableFuture<Receipt> submitUntilDeadline(Transfer transfer) throws InterruptedException {
-    return send(transfer, false);
-  }
-
-  private CompletableFuture<Receipt> send(Transfer transfer, boolean mayEndBusy)
-      throws InterruptedException {
     // Our validators would sign that it has expired, although its own may have applied it.
     if (!transfer.order().network().equals(genesis().network())) {
       var refused = new NoReceiptException.Refused(transfer.id(), "wrong_network");
       return CompletableFuture.failedFuture(refused);
     }
     epochs().sentIds.note(transfer.id());
-    return pipeline.submit(transfer, mayEndBusy);
+    return pipeline.submit(transfer);
   }
 
   /**
@@ -288,14 +284,6 @@ public final class Client implements AutoCloseable {
   /** Waits for a transfer's outcome without sending it. */
   public Receipt resolve(TransferId id) throws NoReceiptException, InterruptedException {
     return reads.resolve(id, Instant.now());
-  }
-
-  /**
-   * Whether no outbox will carry out this order again, even if the one that made it is lost. That is
-   * so if it was applied, if the ledger has kept its rejection (E33), or if its hold is gone.
-   */
-  public boolean usesUpReference(Transfer transfer, Receipt receipt) {
-    return Finality.usesUpReference(new LogRecord(transfer, receipt), epochs.chain());
   }
 
   /** Asks once. The result is empty if nothing is certain yet. */
@@ -355,7 +343,7 @@ public final class Client implements AutoCloseable {
                 ? Optional.of(record)
                 : Optional.empty();
     for (String currency : currencies) {
-      var history = new History<>(roster, reads, balance(wallet, currency), false, ending);
+      var history = new History<>(roster, reads, balance(wallet, currency), ending);
       for (LogRecord found : history.since(hold.receipt().time())) {
         return Optional.of(found);
       }
@@ -409,14 +397,7 @@ public final class Client implements AutoCloseable {
       Address wallet, String currency, Instant since, Predicate<LogRecord> wanted)
       throws InterruptedException {
     Function<LogRecord, Optional<LogRecord>> keep = it -> Optional.of(it).filter(wanted);
-    return new History<>(roster, reads, balance(wallet, currency), false, keep).since(since);
-  }
-
-  /** The same for the account's debits alone. It gives what {@code keep} takes of each. */
-  public <T> List<T> searchDebits(
-      Address wallet, String currency, Instant since, Function<LogRecord, Optional<T>> keep)
-      throws InterruptedException {
-    return debits(debitCount(wallet, currency), keep).since(since);
+    return new History<>(roster, reads, balance(wallet, currency), keep).since(since);
   }
 
   /** Follows one account from a checkpoint on. */
@@ -431,15 +412,7 @@ public final class Client implements AutoCloseable {
   }
 
   History<LogRecord> history(Balance closing) {
-    return new History<>(roster, reads, closing, false, Optional::of);
-  }
-
-  Balance debitCount(Address wallet, String currency) throws InterruptedException {
-    return reads.balance(wallet, currency, true);
-  }
-
-  <T> History<T> debits(Balance debitCount, Function<LogRecord, Optional<T>> keep) {
-    return new History<>(roster, reads, debitCount, true, keep);
+    return new History<>(roster, reads, closing, Optional::of);
   }
 
   /** Reads the party's wallet with its key, if a payment was ordered with that. */
@@ -451,13 +424,12 @@ public final class Client implements AutoCloseable {
     return roster.passes.own.contains(wallet);
   }
 
-  /** Whether the newest epoch's ledger keeps rejections among a wallet's debits (E33). */
-  public boolean keepsRejections() {
-    return epochs.newest().keepsRejections;
-  }
-
-  boolean hasNamedPayers() {
-    return epochs.newest().hasNamedPayers;
+  /** Only signed answers show that an epoch without books is the present one. */
+  boolean hasBooks() throws InterruptedException {
+    if (!epochs.newest().hasBooks) {
+      reads.blockTime();
+    }
+    return epochs.newest().hasBooks;
   }
 
   Duration resolveTimeout() {
@@ -471,7 +443,7 @@ public final class Client implements AutoCloseable {
 
   private Order order(List<Party> signers, Action action) {
     Duration life = maxDeadlineAhead().dividedBy(2);
-    Instant deadline = Layout.notClaiming(now().plus(life));
+    Instant deadline = OldClaims.notClaiming(now().plus(life));
     roster.epochs.checkSaved();
     Bytes network = genesis().network();
     return new Order(network, Reference.random(), lifetimes.noteDefault(deadline, life), Bytes.EMPTY, signers, action);

@@ -37,7 +37,7 @@ final class Committee {
   private final Bytes network;
   private final int epoch;
   private final boolean hasSeals;
-  final boolean hasNamedPayers;
+  final boolean hasBooks;
   final boolean keepsRejections;
   final boolean hasBoundPasses;
   private final List<Bytes> keys = new ArrayList<>();
@@ -59,7 +59,7 @@ final class Committee {
     this.network = network;
     this.epoch = epoch;
     hasSeals = Json.number(configuration.path("version")) > 1;
-    hasNamedPayers = Json.number(configuration.path("version")) > 2;
+    hasBooks = Json.number(configuration.path("version")) > 6;
     keepsRejections = Json.number(configuration.path("version")) > 5;
     hasBoundPasses = Json.number(configuration.path("version")) > 5;
     for (JsonNode member : configuration.path("validators")) {

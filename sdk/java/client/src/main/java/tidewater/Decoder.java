@@ -26,6 +26,10 @@ final class Decoder {
     return new Bytes(Arrays.copyOfRange(data, offset - size, offset));
   }
 
+  Bytes rest() {
+    return bytes(data.length - offset);
+  }
+
   long uint(int size) {
     byte[] littleEndian = bytes(size).array;
     long value = 0;

@@ -25,8 +25,6 @@ final class History<T> {
   private final Reads reads;
   private Balance closing;
   private String firstPage = "";
-  /** Whether the reading and both its counts are of debits alone. */
-  private final boolean debits;
   private final Function<LogRecord, Optional<T>> keep;
 
   /** How far a period is proven, a balance from after that, and all from its start up to that. */
@@ -49,16 +47,10 @@ final class History<T> {
     }
   }
 
-  History(
-      Roster roster,
-      Reads reads,
-      Balance closing,
-      boolean debits,
-      Function<LogRecord, Optional<T>> keep) {
+  History(Roster roster, Reads reads, Balance closing, Function<LogRecord, Optional<T>> keep) {
     this.roster = roster;
     this.reads = reads;
     this.closing = closing;
-    this.debits = debits;
     this.keep = keep;
   }
 
@@ -117,7 +109,7 @@ final class History<T> {
           String more = walk.nextOption();
           long height = walk.older.height();
           Balance opening =
-              reads.balanceAt(closing.wallet(), closing.currency(), debits, height, more);
+              reads.balanceAt(closing.wallet(), closing.currency(), false, height, more);
           unless(opening.time().isBefore(since), "the opening balance is too new");
           return complete(walk, opening.height(), opening.count());
         });
@@ -131,7 +123,7 @@ final class History<T> {
   }
 
   private <A> A fromAnyone(Race.Question<A> question) throws InterruptedException {
-    return roster.inNewestEpoch(committee -> new Race(roster).run(question));
+    return Race.run(roster, question);
   }
 
   private List<T> complete(Walk walk, long height, long count) {
@@ -146,7 +138,6 @@ final class History<T> {
   private Walk walk(Connection connection, Race race, Predicate<Receipt> isTooOld)
       throws InterruptedException {
     String path = reads.account(closing.wallet(), closing.currency()) + "statement?proofs=true";
-    path += debits ? "&debits=true" : "";
     var walk = new Walk();
     long newer = Long.MAX_VALUE;
     for (String cursor = firstPage; ; ) {
@@ -177,9 +168,6 @@ final class History<T> {
 
   private boolean belongs(LogRecord record) {
     List<Leg> legs = record.transfer().order().action().legs();
-    return debits
-        ? Finality.debitedCurrencies(closing.wallet(), record, roster.epochs.chain()).contains(closing.currency())
-        : record.receipt().isApplied()
-            && legs.stream().anyMatch(leg -> leg.touches(closing.wallet(), closing.currency()));
+    return record.receipt().isApplied() && legs.stream().anyMatch(leg -> leg.touches(closing.wallet(), closing.currency()));
   }
 }

@@ -1,24 +1,18 @@
 package tidewater;
 
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import tidewater.Order.Party;
 
-/** The two layouts of a transfer's bytes (docs/formats.md). */
+/** The layouts of a transfer's bytes (docs/formats.md). */
 final class Layout {
   static final int SIGNATURE_SIZE = 64;
 
   private static final Bytes PLAIN_TAG = Bytes.fromHex("1154");
   private static final Bytes ORDER_TAG = Bytes.fromHex("114f");
-  /**
-   * A payment whose deadline has this fraction of a second claims its reference (E22). Each further
-   * microsecond names one more of its first signers as a payer.
-   */
-  private static final int CLAIMING_MICROS = 999_983;
+  private static final Bytes CLAIMING_PLAIN_TAG = Bytes.fromHex("1143");
+  private static final Bytes CLAIMING_ORDER_TAG = Bytes.fromHex("1142");
 
   private Layout() {}
 
@@ -26,55 +20,25 @@ final class Layout {
   static Bytes encode(Order order) {
     List<Leg> legs = order.action() instanceof Action.Pay pay ? pay.legs() : List.of();
     boolean isPlain = legs.size() == 1 && order.signers().equals(firstKeyOf(legs.get(0)));
-    return finish(isPlain ? plain(order, legs.get(0)) : general(order), order);
+    List<Claim> claims = order.claims();
+    if (claims.isEmpty()) {
+      return finish(isPlain ? plain(PLAIN_TAG, order, legs.get(0)) : general(ORDER_TAG, order), order);
+    } else if (isPlain && claims.equals(ownClaim(legs.get(0), claims.get(0).head(), order.reference()))) {
+      return finish(text(plain(CLAIMING_PLAIN_TAG, order, legs.get(0)).bytes(claims.get(0).head()), order), order);
+    }
+    Encoder out = text(general(CLAIMING_ORDER_TAG, order), order).uint(claims.size(), 1);
+    List<Address> wallets = order.signers().stream().map(Party::wallet).toList();
+    for (Claim claim : claims) {
+      if (!wallets.contains(claim.wallet())) {
+        throw new IllegalArgumentException("only a signer can claim a key, and " + claim.wallet() + " is none");
+      }
+      out.uint(wallets.indexOf(claim.wallet()), 1).bytes(claim.head()).bytes(claim.key().bytes());
+    }
+    return finish(out, order);
   }
 
-  /** Unsigned, in the form in which a payment claims its reference for these payers. */
-  static Transfer claiming(Order order, List<Address> payers) {
-    long signNanos = 1000L * (CLAIMING_MICROS + payers.size());
-    Instant second = order.deadline().minusNanos(signNanos).truncatedTo(ChronoUnit.SECONDS);
-    var signers = new ArrayList<>(order.signers());
-    var firsts = new HashMap<Address, Party>();
-    signers.forEach(it -> firsts.putIfAbsent(it.wallet(), it));
-    firsts.keySet().retainAll(payers);
-    signers.sort(Comparator.comparing(it -> !firsts.containsValue(it)));
-    Instant deadline = second.plusNanos(signNanos);
-    var claiming =
-        new Order(order.network(), order.reference(), deadline, order.memo(), signers, order.action());
-    return new Transfer(claiming, finish(general(claiming), claiming));
-  }
-
-  /** The latest deadline up to this time with which it claims nothing. */
-  static Instant notClaiming(Instant time) {
-    int count = payerCount(time);
-    boolean claims = 0 <= count && count <= Action.Pay.MAX_LEGS;
-    return time.truncatedTo(ChronoUnit.MICROS).minus(claims ? count + 1 : 0, ChronoUnit.MICROS);
-  }
-
-  /** Whether it has the layout and the deadline that an outbox gives an order. */
-  static boolean hasClaim(Transfer transfer) {
-    Instant deadline = transfer.order().deadline();
-    return new Decoder(transfer.bytes()).bytes(ORDER_TAG.size()).equals(ORDER_TAG)
-        && !notClaiming(deadline).equals(deadline);
-  }
-
-  /** The wallets for which it claims its reference by name, if any (E22). */
-  static List<Address> namedPayers(Transfer transfer) {
-    Order order = transfer.order();
-    int count = hasClaim(transfer) ? payerCount(order.deadline()) : 0;
-    var first = order.signers().stream().limit(count).map(Order.Party::wallet);
-    List<Address> named = first.filter(debitedBy(order)::contains).toList();
-    return named.size() == count ? named : List.of();
-  }
-
-  /** The wallets that a payment or a hold debits. The end of a hold is no new payment. */
-  static List<Address> debitedBy(Order order) {
-    List<Leg> legs = order.action() instanceof Action.Ending ? List.of() : order.action().legs();
-    return legs.stream().map(Leg::from).distinct().toList();
-  }
-
-  private static int payerCount(Instant deadline) {
-    return deadline.getNano() / 1000 - CLAIMING_MICROS;
+  static boolean isOrderWithoutClaims(Bytes transfer) {
+    return transfer.first(ORDER_TAG.size()).equals(ORDER_TAG);
   }
 
   private static Bytes finish(Encoder out, Order order) {
@@ -86,11 +50,13 @@ final class Layout {
   static Order decode(Bytes bytes) {
     var in = new Decoder(bytes);
     Bytes tag = in.bytes(PLAIN_TAG.size());
-    if (!tag.equals(PLAIN_TAG) && !tag.equals(ORDER_TAG)) {
+    boolean hasClaims = tag.equals(CLAIMING_PLAIN_TAG) || tag.equals(CLAIMING_ORDER_TAG);
+    boolean isPlain = tag.equals(PLAIN_TAG) || tag.equals(CLAIMING_PLAIN_TAG);
+    if (!hasClaims && !isPlain && !tag.equals(ORDER_TAG)) {
       throw new IllegalArgumentException("not a transfer");
     }
     Bytes network = in.bytes(Order.NETWORK_SIZE);
-    Leg plain = tag.equals(PLAIN_TAG) ? ActionLayout.leg(in) : null;
+    Leg plain = isPlain ? ActionLayout.leg(in) : null;
     var reference = new Reference(in.bytes(Reference.SIZE));
     Instant deadline = Micros.instant(in.uint(8));
     int memoSize = (int) in.uint(2);
@@ -106,24 +72,53 @@ final class Layout {
       }
       action = ActionLayout.decode(in.bytes(actionSize));
     }
-    var order = new Order(network, reference, deadline, in.bytes(memoSize), signers, action);
+    List<Claim> claims = List.of();
+    if (hasClaims) {
+      Bytes head = isPlain ? in.bytes(Claim.HEAD_SIZE) : null;
+      reference = Reference.read(reference.bytes(), in.bytes((int) in.uint(1)));
+      claims = isPlain ? ownClaim(plain, head, reference) : claims(in, signers, reference);
+    }
+    var order = new Order(network, reference, deadline, in.bytes(memoSize), signers, action, claims);
     in.bytes(SIGNATURE_SIZE * signers.size());
     in.end();
     return order;
+  }
+
+  private static List<Claim> claims(Decoder in, List<Party> signers, Reference reference) {
+    var claims = new ArrayList<Claim>();
+    for (long left = in.uint(1); left > 0; left--) {
+      int signer = (int) in.uint(1);
+      if (signer >= signers.size()) {
+        throw new IllegalArgumentException("a claim has no signer");
+      }
+      Bytes head = in.bytes(Claim.HEAD_SIZE);
+      var key = new Reference(in.bytes(Reference.SIZE));
+      claims.add(new Claim(signers.get(signer).wallet(), head, key.equals(reference) ? reference : key));
+    }
+    return claims;
+  }
+
+  private static List<Claim> ownClaim(Leg leg, Bytes head, Reference reference) {
+    return List.of(new Claim(leg.from(), head, reference));
+  }
+
+  private static Encoder text(Encoder out, Order order) {
+    Bytes text = order.reference().carried();
+    return out.uint(text.size(), 1).bytes(text);
   }
 
   private static List<Party> firstKeyOf(Leg leg) {
     return List.of(new Party(leg.from(), leg.from()));
   }
 
-  private static Encoder plain(Order order, Leg leg) {
-    Encoder out = new Encoder().bytes(PLAIN_TAG).bytes(order.network());
+  private static Encoder plain(Bytes tag, Order order, Leg leg) {
+    Encoder out = new Encoder().bytes(tag).bytes(order.network());
     return terms(ActionLayout.leg(out, leg), order);
   }
 
-  private static Encoder general(Order order) {
+  private static Encoder general(Bytes tag, Order order) {
     Bytes action = ActionLayout.encode(order.action());
-    Encoder out = terms(new Encoder().bytes(ORDER_TAG).bytes(order.network()), order);
+    Encoder out = terms(new Encoder().bytes(tag).bytes(order.network()), order);
     out.uint(action.size(), 2).uint(order.signers().size(), 1);
     order.signers().forEach(party -> out.address(party.wallet()).address(party.key()));
     return out.bytes(action);

@@ -11,7 +11,7 @@ final class Lifetimes {
   /** An order that was made before so many counts as having its caller's deadline. */
   private static final int MAX_DEFAULT_DEADLINES = 1 << 18;
   /** An order with less time left has little chance. */
-  private static final Duration LEAST = Duration.ofSeconds(1);
+  static final Duration LEAST = Duration.ofSeconds(1);
 
   /** The client's own, with their lives. A caller may have chosen any other for a reason, such as a cut-off. */
   private final Map<Instant, Duration> defaults = new LinkedHashMap<>();

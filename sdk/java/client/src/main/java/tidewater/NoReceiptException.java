@@ -17,7 +17,10 @@ public abstract sealed class NoReceiptException extends Exception {
     return id;
   }
 
-  /** Final: it never took effect and never will. */
+  /**
+   * Final for this transfer: it never took effect and never will. An order that a killed run has signed
+   * under the same reference still can, until you {@link Outbox#cancel} that.
+   */
   public static final class Expired extends NoReceiptException {
     private final int epoch;
     private final Map<Integer, Bytes> signatures;
@@ -46,12 +49,14 @@ public abstract sealed class NoReceiptException extends Exception {
    * <p>The reason is {@code busy} if it has found no room for 15 s while others have. Send the same
    * transfer again, and fewer at once.
    *
-   * <p>An {@link Outbox} throws it only once the transfer can no longer take effect, and also for a
-   * rejection that has left the reference free. Correct the cause, and use the same reference again.
+   * <p>An {@link Outbox} also throws it for a rejection that has left the reference free, and as {@code
+   * upgrading} before protocol version 7. Correct the cause, and use the same reference again.
    */
   public static final class Refused extends NoReceiptException {
-    private static final String ASK_ITS_OWN =
-        ": it is for another, and only that one can tell its outcome; check the genesis";
+    private static final Map<String, String> ADVICE =
+        Map.of(
+            "wrong_network", ": it is for another, and only that one can tell its outcome; check the genesis",
+            "upgrading", ": an outbox pays only once the members have raised the network to protocol version 7");
 
     private final String reason;
     private final transient Receipt receipt;
@@ -65,7 +70,7 @@ public abstract sealed class NoReceiptException extends Exception {
     }
 
     private Refused(TransferId id, String reason, Receipt receipt) {
-      super(id, "refused as " + reason + (reason.equals("wrong_network") ? ASK_ITS_OWN : ""));
+      super(id, "refused as " + reason + ADVICE.getOrDefault(reason, ""));
       this.reason = reason;
       this.receipt = receipt;
     }
@@ -82,7 +87,7 @@ public abstract sealed class NoReceiptException extends Exception {
   }
 
   /** Final: this other transfer has used up the reference. Nothing more was paid. */
-  public static final class ReferenceInUse extends NoReceiptException {
+  public static sealed class ReferenceInUse extends NoReceiptException {
     ReferenceInUse(TransferId id) {
       this(id, "it has the same reference, and other contents");
     }
@@ -92,10 +97,10 @@ public abstract sealed class NoReceiptException extends Exception {
     }
   }
 
-  /** This other transfer holds the reference for now. If it expires, that is free again. */
-  public static final class Contested extends NoReceiptException {
-    Contested(TransferId id) {
-      super(id, "it has the same reference, other contents and no outcome yet; try again after its deadline");
+  /** Final: this note has used up the reference, so nothing is paid under it. */
+  public static final class Cancelled extends ReferenceInUse {
+    Cancelled(TransferId id) {
+      super(id, "this note has used up the reference; to pay, use a new one");
     }
   }
 

@@ -29,7 +29,9 @@ public enum Outcome {
   NO_HOLD,
   HOLD_EXPIRED,
   TOO_MANY_HOLDS,
-  APPROVAL_REQUIRED;
+  APPROVAL_REQUIRED,
+  /** It claims a head of a book that is no longer recent. It has used up nothing. */
+  STALE_BOOK;
 
   static Outcome rejection(String name) {
     for (Outcome outcome : values()) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -79,6 +80,11 @@ final class Passes {
             old != null && old.isValidFor(wallet, clock.instant())
                 ? new Held(old.text, old.expiry, wallet, old.tried)
                 : signed(wallet));
+  }
+
+  /** The wallet with the key that signs its passes, if the client has one. */
+  Optional<Wallet> keyOf(Address wallet) {
+    return Optional.ofNullable(byScope.get(wallet.toString())).map(Held::wallet);
   }
 
   boolean hasOneFor(Address wallet) {

@@ -38,10 +38,9 @@ final class Pipeline {
     roster.threads.execute(this::gather);
   }
 
-  CompletableFuture<Receipt> submit(Transfer transfer, boolean mayEndBusy)
-      throws InterruptedException {
+  CompletableFuture<Receipt> submit(Transfer transfer) throws InterruptedException {
     room.acquire();
-    var item = new Item(transfer, new CompletableFuture<>(), mayEndBusy, Pressure.clockMs());
+    var item = new Item(transfer, new CompletableFuture<>(), Pressure.clockMs());
     item.ending().whenComplete((receipt, error) -> room.release());
     queue.add(item);
     if (isClosed) {

@@ -80,7 +80,7 @@ final class Prover {
   }
 
   private History<LogRecord> history(Address wallet, String currency) throws InterruptedException {
-    return new History<>(roster, reads, reads.balance(wallet, currency), false, Optional::of);
+    return new History<>(roster, reads, reads.balance(wallet, currency), Optional::of);
   }
 
   private void addMovements(Instant since, List<LogRecord> records, Balance closing) {

@@ -42,6 +42,10 @@ final class Race {
     this.roster = roster;
   }
 
+  static <T> T run(Roster roster, Question<T> question) throws InterruptedException {
+    return roster.inNewestEpoch(committee -> new Race(roster).run(question));
+  }
+
   /** The first good answer. Whoever was started earlier, and has lost, goes to the back. */
   <T> T run(Question<T> question) throws InterruptedException {
     List<Connection> line = roster.line();
@@ -78,7 +82,7 @@ final class Race {
     } finally {
       over.countDown();
     }
-    throw new UnavailableException("no validator gave a complete statement: " + failure);
+    throw new UnavailableException("no validator gave a complete answer: " + failure);
   }
 
   /** Does the work for one record. It also stops those who have lost. */

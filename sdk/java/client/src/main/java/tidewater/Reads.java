@@ -91,6 +91,25 @@ final class Reads {
     return Optional.ofNullable(found.record);
   }
 
+  /** The same, but it waits while the transfer may still take effect. */
+  Optional<LogRecord> loggedInTheEnd(TransferId id) throws InterruptedException {
+    Found found = find(id);
+    if (found.record != null || found.expired != null) {
+      return Optional.ofNullable(found.record);
+    }
+    try {
+      resolve(id, Instant.now());
+    } catch (NoReceiptException saidBelow) {
+      // The look-up tells an expiry from a doubt.
+    }
+    return logged(id.bytes());
+  }
+
+  /** Empty also if it may still take effect. */
+  Optional<LogRecord> loggedSoFar(TransferId id) throws InterruptedException {
+    return Optional.ofNullable(find(id).record);
+  }
+
   /** Validators sign "expired" for any id that is not in their log, even another network's. */
   private boolean isForeign(TransferId id) {
     return id.network().filter(it -> !it.equals(roster.epochs.genesis().network())).isPresent();
@@ -164,13 +183,13 @@ final class Reads {
   }
 
   Balance balance(Address wallet, String currency) throws InterruptedException {
-    return balance(wallet, currency, false);
+    return recent(balanceAt(wallet, currency, false, presentHeight(currency), ""), Balance::time);
   }
 
-  /** With {@code debits}, it is the account's debit count. */
-  Balance balance(Address wallet, String currency, boolean debits) throws InterruptedException {
-    long height = presentHeight(currency);
-    return recent(balanceAt(wallet, currency, debits, height, ""), Balance::time);
+  BookStatus bookStatus(Address wallet) throws InterruptedException {
+    long height = presentHeight(anyCurrency());
+    String path = "wallets/" + wallet + "/book?height=" + height;
+    return recent(confirm(path, height, it -> BookStatus.read(wallet, it), BookStatus::statement), BookStatus::time);
   }
 
   /** The time by which to choose a deadline (K7). */
@@ -180,9 +199,13 @@ final class Reads {
   }
 
   /** Any balance shows the time of its block. */
-  private Instant blockTime() throws InterruptedException {
-    for (Currency currency : roster.epochs.newest().currencies().values()) {
-      return balance(Passes.NOBODY, currency.code()).time();
+  Instant blockTime() throws InterruptedException {
+    return balance(Passes.NOBODY, anyCurrency()).time();
+  }
+
+  private String anyCurrency() {
+    for (String code : roster.epochs.newest().currencies().keySet()) {
+      return code;
     }
     throw new UnavailableException("the network has no currency");
   }
@@ -195,7 +218,7 @@ final class Reads {
     return balanceAt(Passes.NOBODY, present.currency(), false, height, "").time().equals(time);
   }
 
-  /** {@code more} is the rest of the query. */
+  /** With {@code debits}, it is the account's debit count. {@code more} is the rest of the query. */
   Balance balanceAt(Address wallet, String currency, boolean debits, long height, String more)
       throws InterruptedException {
     String path = account(wallet, currency) + "balance?height=" + height + more;

@@ -9,9 +9,15 @@ import java.security.SecureRandom;
 import java.text.Normalizer;
 import java.util.regex.Pattern;
 
-/** The caller's own name for a transfer. An {@link Outbox} pays each name at most once. */
-public record Reference(Bytes bytes) {
+/**
+ * The caller's own name for a transfer. An {@link Outbox} pays each name at most once.
+ *
+ * <p>Only its 16 bytes count. If they do not show its text, an outbox sends that beside them.
+ */
+public final class Reference {
   static final int SIZE = 16;
+  private static final int MAX_CARRIED_BYTES = 255;
+  private static final Pattern UUID = Pattern.compile("\\p{XDigit}{32}|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final SecureRandom RANDOM = new SecureRandom();
   /** A space is allowed only between other characters. U+FFFD stands for one lost in decoding. */
   private static final Pattern INVISIBLE =
@@ -21,8 +27,35 @@ public record Reference(Bytes bytes) {
               + "\\ufe00-\\ufe0f\\ufeff\\uffa0\\ufff0-\\uffff\\x{1bca0}-\\x{1bca3}"
               + "\\x{1d173}-\\x{1d17a}\\x{e0000}-\\x{e0fff}]");
 
-  public Reference {
-    bytes.sized(SIZE);
+  private final Bytes bytes;
+  private final Bytes carried;
+
+  public Reference(Bytes bytes) {
+    this(bytes, Bytes.EMPTY);
+  }
+
+  private Reference(Bytes bytes, Bytes carried) {
+    this.bytes = bytes.sized(SIZE);
+    this.carried = carried;
+  }
+
+  /** As a transfer has it. Validators do not look at the text, so it counts only if it gives the bytes. */
+  static Reference read(Bytes bytes, Bytes text) {
+    try {
+      Reference named = text.size() == 0 ? null : of(new String(text.array, UTF_8));
+      return named != null && named.bytes.equals(bytes) ? named : new Reference(bytes);
+    } catch (IllegalArgumentException noReference) {
+      return new Reference(bytes);
+    }
+  }
+
+  public Bytes bytes() {
+    return bytes;
+  }
+
+  /** Its text, or nothing if that need not or cannot travel. */
+  Bytes carried() {
+    return carried;
   }
 
   /** From a UETR, an invoice number or any other text, by the rule in sdk/README.md. */
@@ -44,11 +77,14 @@ public record Reference(Bytes bytes) {
     if (isMisread(text)) {
       throw new IllegalArgumentException("a reference is UTF-8 that was read in another encoding");
     }
-    if (text.matches("\\p{XDigit}{32}|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
+    if (UUID.matcher(text).matches()) {
       return new Reference(Bytes.fromHex(text.replace("-", "")));
     }
     var encoded = new Bytes(text.getBytes(UTF_8));
-    return new Reference((encoded.size() <= SIZE ? encoded : encoded.sha256()).first(SIZE));
+    boolean isShort = encoded.size() <= SIZE;
+    boolean showsItself = isShort && encoded.size() == text.length();
+    boolean travels = !showsItself && encoded.size() <= MAX_CARRIED_BYTES;
+    return new Reference((isShort ? encoded : encoded.sha256()).first(SIZE), travels ? encoded : Bytes.EMPTY);
   }
 
   /** Whether it is UTF-8 that was read as Windows-1252, which has every letter of Latin-1. */
@@ -71,9 +107,22 @@ public record Reference(Bytes bytes) {
     return new Reference(new Bytes(bytes));
   }
 
-  /** As the text that it was made from, where it holds that text, and otherwise as a UUID. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Reference it && bytes.equals(it.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return bytes.hashCode();
+  }
+
+  /** As the text that it was made from, where that is known, and otherwise as a UUID. */
   @Override
   public String toString() {
+    if (carried.size() > 0) {
+      return new String(carried.array, UTF_8);
+    }
     String text = new String(bytes.array, UTF_8);
     return text.matches("[ -~]+\0*")
         ? text.replace("\0", "")

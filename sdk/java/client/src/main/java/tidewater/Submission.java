@@ -42,11 +42,7 @@ final class Submission {
   private static final String REASON = "[a-z0-9_]{1,64}";
 
   /** A transfer, and where its ending goes. */
-  record Item(
-      Transfer transfer,
-      CompletableFuture<Receipt> ending,
-      boolean mayEndBusy,
-      long handedInAtMs) {}
+  record Item(Transfer transfer, CompletableFuture<Receipt> ending, long handedInAtMs) {}
 
   /** Anybody may answer at a former URL, so a refusal from there is not the member's (K4). */
   private record Call(
@@ -125,7 +121,7 @@ final class Submission {
     Instant now = roster.clock.estimate();
     if (full.size() >= enoughObjectors) {
       for (Item it : open) {
-        if (it.mayEndBusy && isOpen(it, now) && roster.pressure.isOutOfPatience(it.handedInAtMs)) {
+        if (isOpen(it, now) && roster.pressure.isOutOfPatience(it.handedInAtMs)) {
           it.ending.completeExceptionally(new NoReceiptException.Refused(it.transfer.id(), "busy"));
         }
       }

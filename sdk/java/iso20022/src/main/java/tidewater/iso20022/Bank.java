@@ -1,6 +1,7 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +15,15 @@ import tidewater.TidewaterException;
 /**
  * The bank whose wallet the gateway pays from, as its settings describe it.
  *
+ * @param folder that of the outbox
  * @param bic this bank's, or another of its names, if the settings give one
  * @param banks by {@link Agent#names}
  */
 record Bank(
     Client client,
     Outbox outbox,
-    Rejections rejections,
+    Path folder,
+    RejectionFiles rejections,
     Payer payer,
     Optional<String> bic,
     Map<String, Address> banks,
@@ -30,9 +33,7 @@ record Bank(
   List<Status> settle(Batch batch, List<Part> transactions) throws InterruptedException {
     try {
       pairing().check();
-      try (var index = new PaymentIndex(client, rejections.folder(), wallets)) {
-        return new Payments(this, new Twins(this, index, transactions)).settle(batch, transactions);
-      }
+      return new Payments(this, transactions).settle(batch);
     } catch (IOException error) {
       return Collections.nCopies(transactions.size(), Status.of(error));
     } catch (TidewaterException error) {
@@ -59,6 +60,6 @@ record Bank(
   }
 
   Pairing pairing() {
-    return new Pairing(rejections.folder(), rejections.network(), payer.address(), memos);
+    return new Pairing(folder, client.genesis().network(), payer.address(), memos);
   }
 }

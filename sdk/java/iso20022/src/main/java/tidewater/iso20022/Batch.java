@@ -16,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tidewater.NoReceiptException;
 import tidewater.Outbox;
 import tidewater.UnavailableException;
@@ -30,11 +31,11 @@ record Batch(int atOnce) {
   /** Room for a second in the client's queue and one for the receipt, at 4,000 a second. */
   static final int DEFAULT_AT_ONCE = 8192;
 
-  /** So many share a file of the outbox, and its syncs. */
+  /** So many are planned, and then signed, by one thread. */
   private static final int GROUP_SIZE = 64;
-  /** More would only queue for the folder, and leave more orders to expire after a kill. */
+  /** More would only queue for the cores. */
   private static final int STARTERS = 6;
-  /** These also ask about repeats and make vetoes, within a credential's 256 open calls. */
+  /** These also ask about repeats and try again after a race, within a credential's 256 open calls. */
   private static final int WAITERS = 64;
 
   interface Starter<T> {
@@ -78,17 +79,25 @@ record Batch(int atOnce) {
     return Duration.ofMillis(Math.min(Math.min(count, atOnce), 1000) / 5);
   }
 
-  /** Those with the same key are settled one after another, in their order. */
-  <T> List<Status> settle(Outbox outbox, List<T> items, Function<T, ?> key, Starter<T> starter)
+  /**
+   * Those with the same key are settled one after another, in their order.
+   *
+   * @param shared of those that share one of these, the rest wait for the first. That only spares them a race
+   */
+  <T> List<Status> settle(Outbox outbox, List<T> items, Function<T, ?> key, Function<T, List<?>> shared, Starter<T> starter)
       throws InterruptedException {
     var rounds = new ArrayList<List<Integer>>();
-    var counts = new HashMap<Object, Integer>();
+    var nextRounds = new HashMap<Object, Integer>();
     for (int index = 0; index < items.size(); index++) {
-      int count = counts.merge(key.apply(items.get(index)), 1, Integer::sum);
-      if (count > rounds.size()) {
+      Object own = key.apply(items.get(index));
+      List<?> others = atOnce == 1 ? List.of() : shared.apply(items.get(index));
+      int round = Stream.concat(Stream.of(own), others.stream()).mapToInt(it -> nextRounds.getOrDefault(it, 0)).max().orElseThrow();
+      nextRounds.put(own, round + 1);
+      others.forEach(it -> nextRounds.putIfAbsent(it, round + 1));
+      if (round == rounds.size()) {
         rounds.add(new ArrayList<>());
       }
-      rounds.get(count - 1).add(index);
+      rounds.get(round).add(index);
     }
     var statuses = new Status[items.size()];
     for (List<Integer> round : rounds) {

@@ -92,7 +92,7 @@ final class Credits {
     check(!found.isEmpty(), "no bank in the settings has paid this in " + searched);
     check(found.size() == 1, several(it));
     check(hasOnePayer(found.get(0).transfer().order()), "its legs do not show who is to get what; return it by hand");
-    return Proof.of(bank.client(), found.get(0)).orElseThrow();
+    return new Proof(found.get(0));
   }
 
   /** Whether its first leg is its payer's, and its last is all that we got for that: directly, or through a provider. */

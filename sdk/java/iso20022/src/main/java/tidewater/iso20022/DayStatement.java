@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tidewater.Address;
+import tidewater.Bytes;
 import tidewater.Client;
 import tidewater.Currency;
 import tidewater.Order;
@@ -22,6 +23,7 @@ import tidewater.Statement;
 /** One day of an account as a camt.053, from a statement that is proven complete. */
 record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
   private static final int MAX_ACCOUNT_ID = 34;
+  private static final Bytes ANNOUNCEMENT = Bytes.fromText("gateway:");
 
   /** Throws IllegalArgumentException if the day has not begun, or no camt.053 can show it. */
   static DayStatement read(Client client, Address wallet, String currency, LocalDate day, ZoneId zone)
@@ -54,9 +56,7 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     balance(out, statement.until().equals(end) ? "CLBD" : "ITBD", statement.closing());
     var counts = new HashMap<Long, Integer>();
     for (Statement.Line line : statement.lines()) {
-      // A veto would look like a payment under the UETR that it rejects.
-      Order order = line.record().transfer().order();
-      if (Veto.of(order).isEmpty() && Announcement.of(order).isEmpty()) {
+      if (!isBookkeeping(line.record().transfer().order())) {
         // An importer drops an entry whose reference it has seen, and one transfer can make several.
         long position = line.record().receipt().position();
         int count = counts.merge(position, 1, Integer::sum);
@@ -68,6 +68,12 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
       out.put("AddtlStmtInf", "The opening balance has back-dated entries. Fetch the statements from " + first + " on again.");
     }
     return out.finish();
+  }
+
+  /** Releases without books paid the bank itself to reject a UETR or to announce a run. That would look like a payment. */
+  private static boolean isBookkeeping(Order order) {
+    boolean movesNothing = order.action().legs().stream().allMatch(it -> it.from().equals(it.to()));
+    return Rejection.of(order).isPresent() || movesNothing && order.memo().toString().startsWith(ANNOUNCEMENT.toString());
   }
 
   private void balance(Output out, String type, BigDecimal amount) {

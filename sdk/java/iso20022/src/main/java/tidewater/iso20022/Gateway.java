@@ -30,6 +30,12 @@ public final class Gateway {
       usage: java -jar gateway.jar SETTINGS PACS008_OR_PACS004 > PACS002
              java -jar gateway.jar SETTINGS --statement CURRENCY YYYY-MM-DD [TIME_ZONE] > CAMT053""";
 
+  /** A new wallet's book is empty, whatever the bank has paid before. */
+  private static final String NO_OTHER_WALLETS =
+      """
+      the setting other_wallets is missing. List every other wallet from which this bank's gateways have \
+      ever paid, or their payments could be made again. If there is none, set other_wallets = none""";
+
   private interface Input<T> {
     T read() throws IOException, InterruptedException;
   }
@@ -84,7 +90,7 @@ public final class Gateway {
         boolean isDone =
             isStatement
                 ? statement(bank, words.subList(2, words.size()))
-                : settle(bank, batch, Batch.resultOf(message));
+                : settle(bank, batch, Batch.resultOf(message), setup.namesOtherWallets());
         return isDone ? 0 : EXIT_PENDING;
       } finally {
         bank.client().close();
@@ -100,7 +106,10 @@ public final class Gateway {
   }
 
   /** A report that could not be written, as on a full disk, must be asked for again too. */
-  private boolean settle(Bank bank, Batch batch, Message message) throws InterruptedException {
+  private boolean settle(Bank bank, Batch batch, Message message, boolean namesOtherWallets) throws InterruptedException {
+    if (!message.isReturn() && !namesOtherWallets) {
+      throw new BadInput(NO_OTHER_WALLETS);
+    }
     if (!new Clocks(bank).havePassed(message.due())) {
       throw new BadInput("the message cannot be paid: by the ledger's clock, " + Envelope.NOT_DUE);
     }
@@ -110,13 +119,7 @@ public final class Gateway {
         message.isReturn()
             ? orComplain("the returns cannot be paid", () -> Returns.settle(bank, batch, message.returns()))
             : bank.settle(batch, transactions);
-    boolean isWritten = report(message, statuses);
-    try {
-      bank.outbox().saveDebits();
-    } catch (IOException | TidewaterException error) {
-      err.println("the next run will take longer to begin: " + error.getMessage());
-    }
-    return isWritten && statuses.stream().noneMatch(Status::isPending);
+    return report(message, statuses) && statuses.stream().noneMatch(Status::isPending);
   }
 
   private boolean report(Message message, List<Status> statuses) {

@@ -1,11 +1,7 @@
 package tidewater.iso20022;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import tidewater.Bytes;
 
 /**
@@ -24,67 +20,15 @@ record Ids(String transaction, String endToEnd) {
     return new Ids(hash(it, transactionPath), hash(it, endToEndPath));
   }
 
-  /** A shorter memo does not have them. */
+  /** From a payment's memo, or the terms of a rejection. The shorter memos of early releases do not have them. */
   static Optional<Ids> in(Bytes memo) {
     return Optional.of(memo)
-        .filter(it -> it.size() == Memo.FULL_BYTES)
+        .filter(it -> it.size() == Memo.FULL_BYTES || it.size() == BYTES)
         .map(it -> of(Bytes.of(Arrays.copyOfRange(it.toArray(), it.size() - BYTES, it.size()))));
   }
 
   static Ids of(Bytes both) {
     return new Ids(both.toString().substring(0, DIGITS), both.toString().substring(DIGITS));
-  }
-
-  /** The first half of each, which {@link #map} leaves as it is. */
-  Ids firstHalves() {
-    return map(id -> Bytes.fromHex(NONE));
-  }
-
-  /** Puts another hash in the second half of each id that is given. */
-  Ids map(Function<String, Bytes> hash) {
-    UnaryOperator<String> again =
-        id -> id.equals(NONE) ? NONE : (id.substring(0, DIGITS / 2) + hash.apply(id)).substring(0, DIGITS);
-    return new Ids(again.apply(transaction), again.apply(endToEnd));
-  }
-
-  /** A key says which ids a payment has, so that thousands with one EndToEndId need not meet each other. */
-  Stream<String> keys(boolean hasUetr) {
-    return Stream.of(byTxId(hasUetr), byEndToEndId(hasUetr, hasTransaction()));
-  }
-
-  /** The {@link #keys} of the payments that may be its {@link Twins}. */
-  Stream<String> keysOfTwins(boolean hasUetr) {
-    var keys = new ArrayList<String>();
-    for (boolean twinHasUetr : kindsOfTwins(hasUetr).toList()) {
-      if (hasTransaction()) {
-        keys.add(byTxId(twinHasUetr));
-      }
-      if (hasEndToEnd()) {
-        keys.add(byEndToEndId(twinHasUetr, false));
-      }
-      if (hasEndToEnd() && !hasTransaction()) {
-        keys.add(byEndToEndId(twinHasUetr, true));
-      }
-    }
-    return keys.stream();
-  }
-
-  /** Whether a twin may have a UETR, and whether it may lack one. */
-  static Stream<Boolean> kindsOfTwins(boolean hasUetr) {
-    return hasUetr ? Stream.of(false) : Stream.of(false, true);
-  }
-
-  /** The key of a payment whose ids cannot be compared. */
-  static String unknown(boolean hasUetr) {
-    return "unknown " + hasUetr;
-  }
-
-  private String byTxId(boolean hasUetr) {
-    return "TxId " + transaction + hasUetr;
-  }
-
-  private String byEndToEndId(boolean hasUetr, boolean hasTxId) {
-    return "EndToEndId " + endToEnd + hasUetr + hasTxId;
   }
 
   boolean hasTransaction() {

@@ -80,11 +80,13 @@ record Instruction(
         .map(hash -> HASH_GROUPS.matcher(hash).replaceFirst(STAND_IN));
   }
 
-  /** The same under a reference of the same kind, which is made from this hash. */
-  Instruction under(Bytes hash) {
-    String form = Part.matches(uetr, UETR) ? "$1-$2-4$3-8$4-$5" : STAND_IN;
-    String reference = HASH_GROUPS.matcher(hash.toString()).replaceFirst(form);
-    return new Instruction(reference, amount, currency, creditorBic, creditorCurrency, people, purpose);
+  /** One that shows by its form whether it stands for a transaction with a UETR. */
+  static String referenceFrom(Bytes hash, boolean hasUetr) {
+    return HASH_GROUPS.matcher(hash.toString()).replaceFirst(hasUetr ? "$1-$2-4$3-8$4-$5" : STAND_IN);
+  }
+
+  static boolean isUetr(String reference) {
+    return Part.matches(reference, UETR);
   }
 
   static boolean isProvided(String id) {

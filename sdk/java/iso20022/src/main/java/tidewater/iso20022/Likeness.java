@@ -15,27 +15,16 @@ import tidewater.Order;
 record Likeness(Bank bank) {
   /** For an order under the transaction's UETR. */
   boolean isOf(Copy copy, Order order) {
-    boolean hasItsPayee = !order.action().legs().isEmpty() && walletsOf(copy).equals(List.of(payeeOf(order)));
-    return (hasItsPayee && bank.memos().agreesButForTheBank(copy, copy.reference(), order.memo()))
-        || isOf(copy, copy.reference(), order.memo());
-  }
-
-  /** For a memo that was made under this {@code reference}, which may be another than the transaction's. */
-  boolean isOf(Copy copy, String reference, Bytes memo) {
     Memo memos = bank.memos();
-    return (memos.agreesButForTheBank(copy, reference, memo) && namesItsBank(copy, reference, memo))
-        || (reference.equals(copy.reference()) && copy.instruction().filter(it -> memos.isOf(it, memo)).isPresent());
+    boolean hasItsPayee = !order.action().legs().isEmpty() && walletsOf(copy).equals(List.of(payeeOf(order)));
+    return memos.agreesButForTheBank(copy, copy.reference(), order.memo()) && (hasItsPayee || namesItsBank(copy, order.memo()))
+        || copy.instruction().filter(it -> memos.isOf(it, order.memo())).isPresent();
   }
 
-  /** The same, or with its names and text in other letters. */
-  boolean mayBeOf(Copy copy, String reference, Bytes memo) {
-    return isOf(copy, reference, memo)
-        || (bank.memos().mayBeTransliterated(copy, reference, memo) && namesItsBank(copy, reference, memo));
-  }
-
-  /** Whether it has the memo's terms, whatever its ids and its date. */
-  boolean hasTermsOf(Copy copy, String reference, Bytes memo) {
-    return bank.memos().agreesButForBankAndId(copy, reference, memo) && namesItsBank(copy, reference, memo);
+  /** For the memo of a rejection under its UETR. With other names or text it is just as rejected. */
+  boolean mayBeOf(Copy copy, Bytes memo) {
+    return bank.memos().agreesButForNames(copy, copy.reference(), memo) && namesItsBank(copy, memo)
+        || copy.instruction().filter(it -> bank.memos().isOf(it, memo)).isPresent();
   }
 
   /** Why a payment that is not known as the transaction's own may be that all the same. */
@@ -58,15 +47,14 @@ record Likeness(Bank bank) {
       return Optional.of("this UETR was paid to a bank of another name; list CdtrAgt in the settings");
     }
     return Optional.of("this UETR was paid with other names or text; spell them as then, or give it a new UETR")
-        .filter(it -> bank.memos().mayDifferOnlyInSpelling(copy, paid.memo())
-            || bank.memos().mayBeTransliterated(copy, copy.reference(), paid.memo()));
+        .filter(it -> bank.memos().agreesButForNames(copy, copy.reference(), paid.memo()));
   }
 
   /** By any name that the transaction or the settings give it. */
-  private boolean namesItsBank(Copy copy, String reference, Bytes memo) {
+  private boolean namesItsBank(Copy copy, Bytes memo) {
     List<String> given = Instruction.creditorBanks(copy.transaction());
     var names = Stream.concat(given.stream(), walletsOf(copy).stream().flatMap(this::namesOf));
-    return given.isEmpty() || names.anyMatch(name -> bank.memos().namesBank(name, reference, memo));
+    return given.isEmpty() || names.anyMatch(name -> bank.memos().namesBank(name, copy.reference(), memo));
   }
 
   private boolean hasAnotherBic(Copy copy, Address payee) {

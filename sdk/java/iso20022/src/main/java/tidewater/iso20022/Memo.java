@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
@@ -33,6 +34,7 @@ final class Memo {
   /** The sizes of memos with 0, 8, 10 and 13 short hashes, and of one that ends with its {@link Ids}. */
   private static final List<Integer> SIZES = List.of(32, 64, 72, 84, FULL_BYTES);
 
+  private static final int CURRENCY_PLACE = 1;
   private static final int BIC_PLACE = 2;
   private static final int DEBTOR_ACCOUNT_PLACE = 5;
   private static final int CREDITOR_ACCOUNT_PLACE = 7;
@@ -40,8 +42,6 @@ final class Memo {
   private static final int ID_PLACE = 8;
   private static final int INSTRUCTED_PLACE = 12;
   private static final Set<Integer> BIC_AND_TEXT_PLACES = Set.of(BIC_PLACE, 4, 6, 9, 10, 11);
-  /** The place of a short hash with which a memo begins if a name or a text is not all ASCII. */
-  private static final int OTHER_LETTERS = -1;
   private static final Pattern OFFSET = Pattern.compile("(?<=\n[0-9-]{10})(Z|[+-][0-9:]{5})\\z");
 
   private final ThreadLocal<Mac> macs;
@@ -57,16 +57,7 @@ final class Memo {
     Instruction it = copy.instruction().orElseThrow();
     List<String> terms = it.withBic(Bic.of(it.creditorBic())).termsAndPurpose();
     var folded = IntStream.range(0, terms.size()).mapToObj(at -> folded(at, terms.get(at)));
-    byte[] memo = hashes(it.normalized(), folded.toList()).toArray();
-    if (hasOtherLetters(copy)) {
-      System.arraycopy(tag(it.uetr(), OTHER_LETTERS, ""), 0, memo, 0, TAG_BYTES);
-    }
-    return copy.ids().after(Bytes.of(memo));
-  }
-
-  private static boolean hasOtherLetters(Copy copy) {
-    List<List<String>> terms = copy.terms();
-    return !BIC_AND_TEXT_PLACES.stream().flatMap(at -> terms.get(at).stream()).allMatch(Spelling::isAscii);
+    return copy.ids().after(hashes(it.normalized(), folded.toList()));
   }
 
   /** The memo without ids, as earlier releases made it. */
@@ -75,7 +66,7 @@ final class Memo {
     return hashes(usual, usual.termsAndPurpose());
   }
 
-  /** Names the note of a rejection. It is the same for every spelling, and for every name of the bank. */
+  /** Names a rejection. It is the same for every spelling, and for every name of the bank. */
   static Bytes nameOf(Bytes memo) {
     if (memo.size() != FULL_BYTES) {
       return memo;
@@ -118,17 +109,13 @@ final class Memo {
     };
   }
 
-  /** Only a transaction with the same terms has one of these too. They cover no term that has several spellings. */
-  Ids withTerms(Ids ids, Instruction it) {
-    List<String> terms = it.termsAndPurpose();
-    var places = IntStream.range(0, terms.size()).filter(at -> !BIC_AND_TEXT_PLACES.contains(at) && at != ID_PLACE && at != INSTRUCTED_PLACE);
-    List<String> folded = places.mapToObj(at -> folded(at, terms.get(at))).toList();
-    return ids.map(id -> Bytes.of(hash(id, folded)));
-  }
-
   /** Differs for another salt, and does not show the salt. */
   Bytes fingerprint() {
     return Bytes.of(hash("salt", List.of()));
+  }
+
+  static boolean hasItsSize(Bytes memo) {
+    return SIZES.contains(memo.size());
   }
 
   /** Whether the order looks like a gateway's, with a short hash of the currency that it pays. */
@@ -145,7 +132,7 @@ final class Memo {
     return hasMade(order.reference().toString(), order.action().legs().get(0).amount().currency(), order.memo());
   }
 
-  boolean hasMade(String reference, String currency, Bytes memo) {
+  private boolean hasMade(String reference, String currency, Bytes memo) {
     return holds(memo, HASH_BYTES + TAG_BYTES, tag(reference, 1, currency));
   }
 
@@ -166,19 +153,28 @@ final class Memo {
     return agreesButFor(Set.of(BIC_PLACE), copy, reference, memo);
   }
 
-  boolean agreesButForBankAndId(Copy copy, String reference, Bytes memo) {
-    return agreesButFor(Set.of(BIC_PLACE, ID_PLACE), copy, reference, memo);
+  /**
+   * The same but for names and free text. On their way, letters may be replaced by anything: ü by ue, ł by
+   * l, or я by ya. So those tell no two transactions apart.
+   */
+  boolean agreesButForNames(Copy copy, String reference, Bytes memo) {
+    return agreesButFor(BIC_AND_TEXT_PLACES, copy, reference, memo);
   }
 
-  /** A memo without ids has hashed names and free text in a spelling that cannot be worked out. */
-  boolean mayDifferOnlyInSpelling(Copy copy, Bytes memo) {
-    return memo.size() < FULL_BYTES && agreesButFor(BIC_AND_TEXT_PLACES, copy, copy.reference(), memo);
+  /** As {@link #agreesButForNames}, or true if the memo does not tell, as with another salt. */
+  boolean mayHaveItsTerms(Copy copy, String reference, Bytes memo, boolean comparesTheId) {
+    var ignored = Stream.concat(BIC_AND_TEXT_PLACES.stream(), Stream.of(ID_PLACE).filter(it -> !comparesTheId));
+    return hidesItsTerms(copy, reference, memo) || agreesButFor(ignored.collect(Collectors.toSet()), copy, reference, memo);
   }
 
-  /** On its way, a letter beyond ASCII may be replaced by anything: ü by ue, ł by l, or я by ya. */
-  boolean mayBeTransliterated(Copy copy, String reference, Bytes memo) {
-    return (hasOtherLetters(copy) || holds(memo, 0, tag(reference, OTHER_LETTERS, "")))
-        && agreesButFor(BIC_AND_TEXT_PLACES, copy, reference, memo);
+  boolean mayHaveItsSum(Copy copy, String reference, Bytes memo) {
+    var ignored = IntStream.range(CURRENCY_PLACE + 1, MOST_TAGS).boxed();
+    return hidesItsTerms(copy, reference, memo) || agreesButFor(ignored.collect(Collectors.toSet()), copy, reference, memo);
+  }
+
+  /** One in another currency looks the same, and that errs on the safe side. */
+  private boolean hidesItsTerms(Copy copy, String reference, Bytes memo) {
+    return copy.terms().get(CURRENCY_PLACE).stream().noneMatch(currency -> hasMade(reference, currency, memo));
   }
 
   private boolean agreesButFor(Set<Integer> places, Copy copy, String reference, Bytes memo) {

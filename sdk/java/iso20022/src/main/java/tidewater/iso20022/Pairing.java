@@ -14,7 +14,7 @@ import tidewater.Order;
 import tidewater.Transfer;
 
 /**
- * Ties an outbox to one wallet and one salt, for as long as it lasts. Orders are found by the wallet
+ * Ties an outbox to one wallet and one salt, for as long as it lasts. Payments are found by the wallet
  * and recognized by the salt, so with another of either a repeat would look like a new payment, or
  * like somebody else's.
  */
@@ -35,7 +35,6 @@ record Pairing(Path folder, Bytes network, Address wallet, Memo memos) {
     }
   }
 
-  /** The note's name is synced with the first order. */
   private void keep(Path note, String text) throws IOException {
     Path scratch = Files.createTempFile(folder, ".tmp", "");
     try {
@@ -47,7 +46,7 @@ record Pairing(Path folder, Bytes network, Address wallet, Memo memos) {
     }
   }
 
-  /** The outbox may be older than the note, or have been restored without it. */
+  /** The outbox of a release without books may be older than the note, or have been restored without it. */
   private void checkOrders() throws IOException {
     boolean hasOthers = false;
     try (var paths = Files.newDirectoryStream(Files.createDirectories(folder), network + "-*.0")) {

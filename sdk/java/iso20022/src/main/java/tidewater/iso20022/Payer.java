@@ -1,12 +1,9 @@
 package tidewater.iso20022;
 
 import java.io.PrintStream;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +17,6 @@ import tidewater.Address;
 import tidewater.Amount;
 import tidewater.Bytes;
 import tidewater.Client;
-import tidewater.Currency;
 import tidewater.Leg;
 import tidewater.Order;
 import tidewater.Reference;
@@ -34,21 +30,28 @@ import tidewater.Wallet;
 final class Payer {
   private final Client client;
   private final Wallet wallet;
+  private final List<Wallet> claimants;
   private final Optional<Provider> provider;
   private final PrintStream log;
   /** Who signs for each route. To ask takes several round trips, so one answer serves a message. */
   private final Map<List<Leg>, Future<Order>> drafts = new ConcurrentHashMap<>();
-  private List<String> spendableCurrencies;
 
-  Payer(Client client, Wallet wallet, Optional<Provider> provider, PrintStream log) {
+  Payer(Client client, Wallet wallet, Optional<Wallet> groupWallet, Optional<Provider> provider, PrintStream log) {
     this.client = client;
     this.wallet = wallet;
+    this.claimants = groupWallet.filter(it -> !it.address().equals(address())).map(it -> List.of(wallet, it)).orElse(List.of(wallet));
     this.provider = provider;
     this.log = log;
+    client.payAs(address());
   }
 
   Address address() {
     return wallet.address();
+  }
+
+  /** The wallets in whose books a transaction uses up its keys. The bank's own is the first. */
+  List<Wallet> claimants() {
+    return claimants;
   }
 
   /** Throws IllegalArgumentException if it cannot be paid on these terms. */
@@ -76,16 +79,20 @@ final class Payer {
     return new Order(draft.network(), reference, deadline, memo, draft.signers(), new Action.Pay(legs));
   }
 
-  /** The least payment to itself. */
-  Order toItself(String currency, Reference reference, Bytes memo) throws InterruptedException {
-    var legs = List.of(new Leg(address(), address(), new Amount(currency, 1)));
-    Order order = order(legs, reference, memo, Instant.MAX);
-    return order.withDeadline(client.deadlineIn(client.maxDeadlineAhead().dividedBy(2)));
+  /** Adds the group wallet, which signs only to claim. */
+  Order withClaimants(Order order) {
+    var signers = new LinkedHashSet<>(order.signers());
+    claimants.forEach(it -> signers.add(it.party()));
+    return new Order(order.network(), order.reference(), order.deadline(), order.memo(), List.copyOf(signers), order.action());
+  }
+
+  Order note(Reference reference, Bytes memo) {
+    return withClaimants(client.note(wallet, reference).withMemo(memo));
   }
 
   /** Throws CancellationException if the order could take effect after {@code latest}. */
   Transfer sign(Transfer unsigned, Instant latest) {
-    // The outbox dates an order anew when an earlier one has expired.
+    // The outbox dates an order anew when an earlier one has gone stale.
     if (unsigned.order().deadline().isAfter(latest)) {
       throw new CancellationException("its time is running out");
     }
@@ -100,23 +107,11 @@ final class Payer {
   }
 
   Transfer signAlone(Transfer unsigned) {
-    return unsigned.signedBy(wallet.signer());
-  }
-
-  /** Those that it could spend when first asked, the largest sum first. There is at least one. */
-  synchronized List<String> spendableCurrencies() throws InterruptedException {
-    if (spendableCurrencies == null) {
-      var spendable = new HashMap<String, BigInteger>();
-      for (Currency it : client.currencies()) {
-        BigInteger held = client.balance(address(), it.code()).minorUnits().subtract(it.reserve());
-        // An issuer's balance reads as zero.
-        spendable.put(it.code(), it.issuer().equals(address()) ? BigInteger.ONE : held);
-      }
-      long count = spendable.values().stream().filter(it -> it.signum() > 0).count();
-      Comparator<String> bySum = Comparator.comparing(spendable::get);
-      spendableCurrencies = spendable.keySet().stream().sorted(bySum.reversed()).limit(Math.max(count, 1)).toList();
+    Transfer signed = unsigned;
+    for (Wallet each : claimants) {
+      signed = signed.order().signers().contains(each.party()) ? signed.signedBy(each.signer()) : signed;
     }
-    return spendableCurrencies;
+    return signed;
   }
 
   private Order draft(List<Leg> legs) throws InterruptedException {

@@ -1,132 +1,243 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tidewater.Address;
+import tidewater.Book;
+import tidewater.Bytes;
 import tidewater.Leg;
+import tidewater.LogRecord;
 import tidewater.NoReceiptException;
 import tidewater.Order;
 import tidewater.Outbox;
 import tidewater.Outcome;
+import tidewater.Receipt;
 import tidewater.Reference;
-import tidewater.TidewaterException;
-import tidewater.Transfer;
 
 /**
- * Pays the transactions of one pacs.008. The UETR is the payment's reference, so the outbox pays it at
- * most once. Every final status comes from {@link Verdicts}.
+ * Pays the transactions of one pacs.008. A transaction's UETR is its key in the bank's book, and only an
+ * entry there gives a final status. To reject a transaction, the gateway sends a note under that key, and
+ * the ledger decides between the note and any other gateway's payment.
  */
 final class Payments {
+  /** A transaction loses a race only when a key gets used, and it has few. */
+  private static final int MOST_RACES = 8;
+
   private final Bank bank;
-  private final Twins twins;
-  private final Verdicts verdicts;
+  private final Books books;
+  private final List<Item> items;
+  private final Aliases aliases;
+  private final Likeness likeness;
   private final Clocks clocks;
 
-  Payments(Bank bank, Twins twins) {
+  /** A sound transaction has conditions, and an invalid one a fault. */
+  private record Item(Copy copy, Conditions conditions, String fault) {
+    static Item of(Part transaction) {
+      try {
+        Instruction it = Instruction.of(transaction);
+        var conditions = Conditions.of(transaction, "InstdAmt", it.money(), it.creditorCurrency());
+        return new Item(Copy.of(transaction, Optional.of(it)), conditions, null);
+      } catch (IllegalArgumentException error) {
+        return new Item(Copy.of(transaction, Optional.empty()), null, error.getMessage());
+      }
+    }
+  }
+
+  /** What would become of a transaction whose key is free. It has exactly one of the three. */
+  private record Plan(List<Leg> legs, Refusal refusal, String delay) {
+    static Plan toReject(Refusal refusal) {
+      return new Plan(null, refusal, null);
+    }
+  }
+
+  Payments(Bank bank, List<Part> transactions) throws IOException {
     this.bank = bank;
-    this.twins = twins;
-    this.verdicts = new Verdicts(bank, twins);
+    this.books = new Books(bank);
+    this.items = transactions.parallelStream().map(Item::of).toList();
+    this.aliases = new Aliases(books, new EarlierPayments(bank, books, items.stream().map(Item::copy).toList()));
+    this.likeness = new Likeness(bank);
     this.clocks = new Clocks(bank);
   }
 
-  List<Status> settle(Batch batch, List<Part> transactions) throws InterruptedException {
-    List<Status> statuses = batch.settle(bank.outbox(), transactions, Instruction::uetrsOf, this::start);
-    // A later transaction, or another run, may have paid a sound copy of an invalid one.
-    var invalid = IntStream.range(0, statuses.size()).filter(it -> statuses.get(it).isInvalid());
-    List<Integer> places = transactions.size() > 1 ? invalid.boxed().toList() : List.of();
-    List<Part> again = places.stream().map(transactions::get).toList();
-    var answers = judgeAgain(batch, again).iterator();
-    places.forEach(place -> statuses.set(place, answers.next()));
-    return statuses;
-  }
-
-  private List<Status> judgeAgain(Batch batch, List<Part> invalid) throws InterruptedException {
-    try {
-      if (!invalid.isEmpty()) {
-        twins.catchUp();
-      }
-      return batch.settle(bank.outbox(), invalid, Instruction::uetrsOf, this::start);
-    } catch (IOException | TidewaterException | CancellationException doubt) {
-      return Collections.nCopies(invalid.size(), Status.pending("the debits cannot be read: " + doubt.getMessage()));
+  /** The invalid ones come last, or they would use up the keys of their sound copies. */
+  List<Status> settle(Batch batch) throws IOException, InterruptedException {
+    books.catchUp();
+    var statuses = new Status[items.size()];
+    for (boolean isSound : List.of(true, false)) {
+      var places = IntStream.range(0, items.size()).filter(it -> (items.get(it).fault == null) == isSound).boxed().toList();
+      var ended =
+          batch.settle(
+              bank.outbox(),
+              places.stream().map(items::get).toList(),
+              it -> it.copy.references().isEmpty() ? new Object() : it.copy.references(),
+              it -> Alias.allOf(it.copy.ids(), it.copy.sum()),
+              this::start);
+      IntStream.range(0, places.size()).forEach(at -> statuses[places.get(at)] = ended.get(at));
     }
+    return Arrays.asList(statuses);
   }
 
-  private Settlement start(Part transaction, Outbox.Group group) throws InterruptedException {
-    Instruction it;
-    Conditions conditions;
-    try {
-      it = Instruction.of(transaction);
-      conditions = Conditions.of(transaction, "InstdAmt", it.money(), it.creditorCurrency());
-    } catch (IllegalArgumentException error) {
-      Settlement verdict = () -> verdicts.ofInvalid(transaction, error.getMessage());
-      return verdict.orIfExpired(() -> verdict);
-    }
-    var copy = new Copy(transaction, it.uetr(), Optional.of(it));
-    return attempt(copy, conditions, group)
-        .orIfExpired(
-            () -> {
-              Outbox.Group own = bank.outbox().group();
-              Settlement second = attempt(copy, conditions, own);
-              own.start();
-              return second;
-            });
+  private Settlement start(Item item, Outbox.Group group) throws InterruptedException {
+    return untilNoRaceIsLost(item, Settlement.of(() -> attempt(item, group)))
+        .orIfExpired(() -> untilNoRaceIsLost(item, alone(own -> attempt(item, own))));
   }
 
-  private Settlement attempt(Copy copy, Conditions conditions, Outbox.Group group)
-      throws InterruptedException {
-    Settlement payment = Settlement.of(() -> pay(copy, conditions, group));
+  /** The outbox has caught up when it reports a key in use, so the next attempt sees who has it. */
+  private Settlement untilNoRaceIsLost(Item item, Settlement first) {
     return () -> {
-      try {
-        return payment.await();
-      } catch (NoReceiptException.ReferenceInUse | NoReceiptException.Contested conflict) {
-        return verdicts.afterConflict(copy, conflict.id());
-      } catch (NoReceiptException.Refused refused) {
-        // A wrong key is a fault of the settings.
-        var receipt = refused.receipt().filter(it -> it.outcome() != Outcome.WRONG_KEY);
-        return verdicts.reject(copy, Refusal.of(receipt.orElseThrow(() -> refused)));
+      Settlement next = first;
+      for (int races = 1; ; races++) {
+        try {
+          return next.await();
+        } catch (NoReceiptException.ReferenceInUse lost) {
+          if (races == MOST_RACES) {
+            return Status.pending("other gateways keep using its ids; give it again");
+          }
+          next = alone(own -> attempt(item, own));
+        }
       }
     };
   }
 
-  private Settlement pay(Copy copy, Conditions conditions, Outbox.Group group)
-      throws NoReceiptException, IOException, InterruptedException {
-    Instruction it = copy.instruction().orElseThrow();
-    boolean wasRejected =
-        bank.rejections().holds(Memo.nameOf(bank.memos().of(copy))) || bank.rejections().holdsAny(bank.memos().allOf(it));
-    if (clocks.havePassed(conditions.latest())) {
-      return () -> verdicts.reject(copy, Refusal.TOO_LATE);
+  private interface Step {
+    Settlement addTo(Outbox.Group group) throws NoReceiptException, IOException, InterruptedException;
+  }
+
+  private Settlement alone(Step step) throws NoReceiptException, IOException, InterruptedException {
+    Outbox.Group group = bank.outbox().group();
+    Settlement settlement = step.addTo(group);
+    group.start();
+    return settlement;
+  }
+
+  private Settlement attempt(Item item, Outbox.Group group) throws NoReceiptException, IOException, InterruptedException {
+    Copy copy = item.copy;
+    for (String reference : copy.references()) {
+      Optional<Book.Found> used = books.search(Reference.of(reference));
+      if (used.isPresent()) {
+        return () -> judge(item, used.get().await());
+      }
     }
-    Optional<String> untimely = clocks.objectionTo(conditions);
+    Plan plan = planFor(item);
+    if (plan.delay != null) {
+      return Settlement.ended(Status.pending(plan.delay));
+    } else if (copy.reference().isEmpty()) {
+      return rejectAside(copy, plan.refusal, group);
+    }
+    return plan.refusal != null ? reject(copy, copy.reference(), plan.refusal, group) : pay(item, plan.legs, group);
+  }
+
+  private Plan planFor(Item item) throws IOException, InterruptedException {
+    if (item.fault != null) {
+      return Plan.toReject(new Refusal(Status.NARRATIVE, item.fault));
+    } else if (clocks.havePassed(item.conditions.latest())) {
+      return Plan.toReject(Refusal.TOO_LATE);
+    }
+    Copy copy = item.copy;
+    Instruction it = copy.instruction().orElseThrow();
+    // An accepted loss may have freed the key for which it got AM05.
+    boolean wasRejected = bank.rejections().holdsOneOf(copy, bank.memos()) || books.search(Reference.of(asideKeyOf(copy))).isPresent();
+    Optional<String> untimely = clocks.objectionTo(item.conditions);
     Agent debtor = Agent.of(copy.transaction(), "DbtrAgt");
     if (untimely.isPresent() && !wasRejected) {
-      return () -> verdicts.postpone(copy, untimely.get());
+      return new Plan(null, null, untimely.get());
     } else if (bank.bic().isEmpty() && debtor.names().stream().noneMatch(bank.banks()::containsKey)) {
-      return () -> verdicts.postpone(copy, "DbtrAgt may be another bank; name this one in the setting bic");
+      return new Plan(null, null, "DbtrAgt may be another bank; name this one in the setting bic");
     }
-    List<Leg> legs;
     try {
       Part.check(bank.mayBe(debtor), "DbtrAgt is not this bank");
       Optional<Address> creditor = Agent.of(copy.transaction(), "CdtrAgt").wallet(bank.banks()::get);
       Part.check(creditor.isPresent(), "no wallet is known for " + it.creditorBic());
-      legs = bank.payer().legs(creditor.get(), it.money(), it.creditorCurrency(), conditions);
+      List<Leg> legs = bank.payer().legs(creditor.get(), it.money(), it.creditorCurrency(), item.conditions);
+      return wasRejected ? Plan.toReject(Refusal.REJECTED_BEFORE) : new Plan(legs, null, null);
     } catch (IllegalArgumentException error) {
-      return () -> verdicts.reject(copy, new Refusal(Status.NARRATIVE, error.getMessage()));
+      return Plan.toReject(new Refusal(Status.NARRATIVE, error.getMessage()));
     }
-    if (wasRejected) {
-      return () -> verdicts.reject(copy, Refusal.REJECTED_BEFORE);
+  }
+
+  private Settlement pay(Item item, List<Leg> legs, Outbox.Group group) throws NoReceiptException, IOException, InterruptedException {
+    Copy copy = item.copy;
+    Reference reference = Reference.of(copy.reference());
+    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(copy, false));
+    Order order = bank.payer().withClaimants(bank.payer().order(legs, reference, bank.memos().of(copy), item.conditions.latest()));
+    Outbox.Started started = group.add(order, others, it -> bank.payer().sign(it, item.conditions.latest()));
+    return () -> {
+      try {
+        return statusOf(started.await());
+      } catch (NoReceiptException.Refused refused) {
+        // The ledger enters nothing for a currency that the bank has never held. Its other such reasons can be mended.
+        Receipt receipt = refused.receipt().filter(it -> it.outcome() == Outcome.NO_ACCOUNT).orElseThrow(() -> refused);
+        return alone(own -> reject(copy, copy.reference(), Refusal.of(receipt), own)).await();
+      }
+    };
+  }
+
+  private Settlement reject(Copy copy, String key, Refusal refusal, Outbox.Group group)
+      throws NoReceiptException, IOException, InterruptedException {
+    Reference reference = Reference.of(key);
+    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(copy, true));
+    Order note = bank.payer().note(reference, new Rejection(refusal.reason(), termsOf(copy)).memo());
+    Outbox.Started started = group.add(note, others, bank.payer()::signAlone);
+    return () -> {
+      started.await();
+      return Status.rejected(refusal);
+    };
+  }
+
+  /** For one that has no key of its own to use up. Its aliases must still stop a repeat with other ids. */
+  private Settlement rejectAside(Copy copy, Refusal refusal, Outbox.Group group)
+      throws NoReceiptException, IOException, InterruptedException {
+    String key = asideKeyOf(copy);
+    Optional<Book.Found> noted = books.search(Reference.of(key));
+    if (noted.isEmpty()) {
+      return reject(copy, key, refusal, group);
     }
-    Optional<String> twin = twins.objectionTo(copy);
-    if (twin.isPresent()) {
-      return () -> verdicts.postpone(copy, twin.get());
+    return () -> {
+      noted.get().await();
+      return Status.rejected(refusal);
+    };
+  }
+
+  private String asideKeyOf(Copy copy) {
+    return Instruction.referenceFrom(Bytes.fromText(copy.sum() + copy.ids().after(Memo.nameOf(termsOf(copy)))).sha256(), copy.hasUetr());
+  }
+
+  private Bytes termsOf(Copy copy) {
+    return copy.instruction().isPresent() ? bank.memos().of(copy) : copy.ids().after(Bytes.EMPTY);
+  }
+
+  /** The status of a transaction whose key this transfer has used up. */
+  private Status judge(Item item, Book.Use use) throws NoReceiptException, IOException, InterruptedException {
+    Copy copy = item.copy;
+    if (copy.reference().isEmpty()) {
+      return Status.rejected(Refusal.UETR_IN_USE);
+    } else if (use.record().isEmpty()) {
+      return Status.rejected(Refusal.REJECTED_BEFORE);
     }
-    Order order = bank.payer().order(legs, Reference.of(it.uetr()), bank.memos().of(copy), conditions.latest());
-    UnaryOperator<Transfer> sign = unsigned -> bank.payer().sign(twins.admit(copy, unsigned), conditions.latest());
-    Outbox.Started started = group.add(order, sign);
-    return () -> verdicts.afterReceipt(copy, order, started.await());
+    LogRecord holder = use.record().get();
+    Order order = holder.transfer().order();
+    Optional<Rejection> rejection = Rejection.of(order);
+    if (rejection.isPresent()) {
+      if (rejection.get().isOfAnInvalidOne() ? copy.ids().equals(Ids.of(rejection.get().terms())) : likeness.mayBeOf(copy, rejection.get().terms())) {
+        // A note keeps only the code of the reason.
+        var again = Optional.ofNullable(planFor(item).refusal).filter(it -> it.reason().equals(rejection.get().reason()));
+        return Status.rejected(again.orElse(new Refusal(rejection.get().reason(), Refusal.WAS_REJECTED)));
+      }
+    } else if (likeness.isOf(copy, order) || !use.isPaid() && likeness.mayBeOf(copy, order.memo())) {
+      return statusOf(holder.receipt());
+    } else if (use.isPaid()) {
+      Optional<String> doubt = likeness.doubt(copy, order);
+      if (doubt.isPresent()) {
+        return Status.pending(doubt.get());
+      }
+    }
+    return item.fault != null ? Status.rejected(Refusal.UETR_IN_USE) : alone(own -> rejectAside(copy, Refusal.UETR_IN_USE, own)).await();
+  }
+
+  private static Status statusOf(Receipt payment) {
+    return payment.isApplied() ? Status.settled(payment) : Status.rejected(Refusal.of(payment));
   }
 }

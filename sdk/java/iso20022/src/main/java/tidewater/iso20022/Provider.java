@@ -49,7 +49,8 @@ record Provider(
     boolean isInTime = transfer.order().deadline().isBefore(clock.instant().plus(quoteLife));
     boolean isLast = transfer.missing().equals(List.of(wallet.party()));
     boolean isFair = transfer.order().action() instanceof Action.Pay pay && isAtMyRate(pay.legs());
-    if (!isInTime || !isLast || !isFair) {
+    boolean usesItsKeys = transfer.order().claims().stream().anyMatch(it -> it.wallet().equals(address()));
+    if (!isInTime || !isLast || !isFair || usesItsKeys) {
       throw new Declined();
     }
     return transfer.signedBy(wallet.signer()).toString();

@@ -4,20 +4,34 @@ import java.io.IOException;
 import java.time.Duration;
 import tidewater.UnavailableException;
 
-/** A reading of the ledger that can be repeated. */
-interface Reading {
-  /** As long as the outbox waits for the same statements. */
-  Duration PATIENCE = Duration.ofSeconds(45);
-  long RETRY_MS = 250;
+/** Repeats a reading of the ledger, to outlast a stall or a short outage. */
+final class Reading {
+  /** As long as the outbox waits for the same books. */
+  private static final Duration PATIENCE = Duration.ofSeconds(45);
+  private static final long RETRY_MS = 250;
 
-  void run() throws IOException, InterruptedException;
+  interface Step {
+    void run() throws IOException, InterruptedException;
+  }
 
-  /** Outlasts a stall or a short outage. */
-  static void patiently(long askedNanos, Reading reading) throws IOException, InterruptedException {
-    for (; ; Thread.sleep(RETRY_MS)) {
+  interface Question<T> {
+    T ask() throws IOException, InterruptedException;
+  }
+
+  private Reading() {}
+
+  static void patiently(Step step) throws IOException, InterruptedException {
+    patientlyGet(
+        () -> {
+          step.run();
+          return step;
+        });
+  }
+
+  static <T> T patientlyGet(Question<T> question) throws IOException, InterruptedException {
+    for (long askedNanos = System.nanoTime(); ; Thread.sleep(RETRY_MS)) {
       try {
-        reading.run();
-        return;
+        return question.ask();
       } catch (UnavailableException error) {
         if (System.nanoTime() - askedNanos >= PATIENCE.toNanos()) {
           throw error;

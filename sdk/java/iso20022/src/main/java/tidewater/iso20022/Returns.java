@@ -18,10 +18,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import tidewater.Action;
 import tidewater.Address;
 import tidewater.Amount;
+import tidewater.Book;
 import tidewater.Bytes;
 import tidewater.Client;
 import tidewater.Leg;
@@ -47,9 +47,10 @@ final class Returns {
   private final Client client;
   private final Clocks clocks;
   private final Credits credits;
+  private final Book book;
   /** For each payment's {@link #name}, its returns that are known to be applied. */
   private final Map<String, List<Proof>> returned = new ConcurrentHashMap<>();
-  /** The numbers of those, and of any whose rejection the ledger has kept. */
+  /** The numbers of those, and of any that the ledger has rejected. */
   private final Set<Reference> usedUp = ConcurrentHashMap.newKeySet();
   /** Those of all returns on the statement, whatever their payments. */
   private final Set<UsedId> usedIds = ConcurrentHashMap.newKeySet();
@@ -64,6 +65,7 @@ final class Returns {
     this.client = bank.client();
     this.clocks = new Clocks(bank);
     this.credits = new Credits(bank);
+    this.book = bank.outbox().book(bank.payer().address());
   }
 
   /** Throws IllegalArgumentException, before it pays any, if one is invalid. */
@@ -72,8 +74,9 @@ final class Returns {
     var tasks = new ArrayList<Task>();
     try {
       bank.pairing().check();
+      Reading.patiently(returns.book::catchUp);
       for (var group : all.stream().collect(Collectors.groupingBy(it -> it.amount().currency())).entrySet()) {
-        Reading.patiently(System.nanoTime(), () -> returns.read(group.getKey(), group.getValue()));
+        Reading.patiently(() -> returns.read(group.getKey(), group.getValue()));
       }
       for (Return it : all) {
         try {
@@ -87,7 +90,7 @@ final class Returns {
     } catch (TidewaterException error) {
       return Collections.nCopies(all.size(), Status.of(error));
     }
-    return batch.settle(bank.outbox(), tasks, Task::payment, (it, group) -> it.start.run().orIfExpired(it.start));
+    return batch.settle(bank.outbox(), tasks, Task::payment, it -> List.of(), (it, group) -> it.start.run().orIfExpired(it.start));
   }
 
   /** A statement that shows a payment also shows all its returns so far, however old they are. */
@@ -103,7 +106,7 @@ final class Returns {
             Return.Note.of(order).ifPresent(it -> usedIds.add(new UsedId(last(order).to(), it.idHash())));
           }
           return order.action() instanceof Action.Pay
-              && Veto.of(order).isEmpty()
+              && Rejection.of(order).isEmpty()
               && Return.Note.of(order)
                   .map(it -> first(order).from().equals(own) && (!areExact || keys.contains(it.original().toString())))
                   .orElseGet(() -> last(order).to().equals(own) && Credits.keysOf(order).anyMatch(keys::contains));
@@ -116,11 +119,6 @@ final class Returns {
         credits.add(record);
       }
     }
-    usedUp.addAll(client.searchDebits(own, currency, since, Returns::referenceIfRejected));
-  }
-
-  private static Optional<Reference> referenceIfRejected(LogRecord debit) {
-    return Optional.of(debit.transfer().order().reference()).filter(it -> !debit.receipt().isApplied());
   }
 
   private Task prepare(Return it) throws InterruptedException {
@@ -152,12 +150,12 @@ final class Returns {
       } else if (Return.Note.of(earlier.order()).map(Return.Note::idHash).filter(idHashes::contains).isEmpty()) {
         left = left.subtract(paid.minorUnits());
       } else if (paid.equals(amount)) {
-        return Settlement.ended(Status.settled(earlier));
+        return Settlement.ended(Status.settled(earlier.receipt()));
       } else {
         checkIsMeant(it, original);
         var refusal = new Refusal("AM05", "this RtrId has returned another amount of the payment");
         bank.rejections().add(note);
-        return Settlement.ended(Status.rejected(earlier, refusal));
+        return Settlement.ended(Status.rejected(refusal));
       }
     }
     checkIsMeant(it, original);
@@ -170,22 +168,36 @@ final class Returns {
           "several payments have this id, and their returns cannot be told apart; make this one by hand");
       String rest = client.currency(amount.currency()).decimal(left).toPlainString() + " " + amount.currency();
       bank.rejections().add(note);
-      return Settlement.ended(Status.rejected(credit, new Refusal("AM09", "only " + rest + " is left to return")));
+      return Settlement.ended(Status.rejected(new Refusal("AM09", "only " + rest + " is left to return")));
     }
     check(!bank.rejections().holds(note), "it was rejected before the members accepted a loss; to pay it, give it a new RtrId");
-    var numbers = IntStream.iterate(0, number -> number + 1).mapToObj(number -> "return " + number + " of " + name);
-    Reference next = numbers.map(Reference::of).filter(Predicate.not(usedUp::contains)).findFirst().orElseThrow();
+    Reference next = nextNumber(name);
     Settlement payment = pay(it, credit, next, conditions);
     return () -> {
       try {
         return payment.await();
       } catch (NoReceiptException.ReferenceInUse taken) {
-        LogRecord winner = client.lookup(taken.id()).orElseThrow(() -> taken);
-        ended(winner.transfer().order(), winner.receipt());
+        Book.Use winner = book.search(next).orElseThrow(() -> taken).await();
+        winner.record().ifPresent(record -> ended(record.transfer().order(), record.receipt()));
         usedUp.add(next);
         return start(it, credit, amount, conditions).await();
       }
     };
+  }
+
+  /** It passes over a paid one only if that is among the returns which are known. */
+  private Reference nextNumber(String name) throws IOException, InterruptedException {
+    for (int number = 0; ; number++) {
+      // Without its text, which no statement needs to show.
+      var key = new Reference(Reference.of("return " + number + " of " + name).bytes());
+      if (!usedUp.contains(key)) {
+        Optional<Book.Found> found = book.search(key);
+        if (found.isEmpty() || found.get().await().isPaid()) {
+          return key;
+        }
+        usedUp.add(key);
+      }
+    }
   }
 
   /** A bank pays each first id once. It may use any other again, for a payment that is still on its way. */
@@ -210,19 +222,21 @@ final class Returns {
     UnaryOperator<Transfer> sign = unsigned -> bank.payer().sign(unsigned, conditions.latest());
     return Settlement.of(
         () -> {
-          Outbox.Started started = bank.outbox().startUnfiled(order, sign);
+          Outbox.Group group = bank.outbox().group();
+          Outbox.Started started = group.add(order, sign);
+          group.start();
           return () -> ended(order, started.await());
         });
   }
 
   private Status ended(Order order, Receipt receipt) {
-    Optional<Proof> paid = Proof.ifApplied(order, receipt);
+    Optional<Proof> paid = Optional.of(new Proof(order, receipt)).filter(it -> receipt.isApplied());
     Optional<Return.Note> note = Return.Note.of(order);
     if (paid.isPresent() && note.isPresent() && usedUp.add(order.reference())) {
       String name = name(last(order).to(), note.get().original(), first(order).amount().currency());
       returned.computeIfAbsent(name, it -> new CopyOnWriteArrayList<>()).add(paid.get());
     }
-    return paid.map(Status::settled)
+    return paid.map(it -> Status.settled(receipt))
         .orElseGet(() -> Status.pending("the ledger says " + receipt.outcome() + "; mend that, and give it again"));
   }
 

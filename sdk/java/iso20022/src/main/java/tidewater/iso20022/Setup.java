@@ -34,6 +34,7 @@ import tidewater.Wallet;
 /** The gateway's settings. One that is missing or cannot be read is an IllegalArgumentException. */
 record Setup(Properties settings, Path base) {
   private static final String BANK_PREFIX = "bank.";
+  private static final String OTHER_WALLETS = "other_wallets";
   private static final String COUNT = "0*[1-9][0-9]{0,8}";
 
   /** Their paths start from {@code base}. */
@@ -62,8 +63,9 @@ record Setup(Properties settings, Path base) {
     return new Bank(
         client,
         new Outbox(client, folder),
-        new Rejections(folder, network),
-        new Payer(client, wallet, provider(client), log),
+        folder,
+        new RejectionFiles(folder, network),
+        new Payer(client, wallet, groupWallet(), provider(client), log),
         bic,
         banks,
         new Memo(get("salt")),
@@ -78,20 +80,33 @@ record Setup(Properties settings, Path base) {
     }
   }
 
+  boolean namesOtherWallets() {
+    return settings.containsKey(OTHER_WALLETS);
+  }
+
+  private List<String> otherWallets() {
+    String listed = settings.getProperty(OTHER_WALLETS, "").strip();
+    return Stream.of(listed.split(",")).map(String::strip).filter(it -> !it.isEmpty() && !listed.equals("none")).toList();
+  }
+
   /** Where reads are private, each needs its key file or a pass. */
   private Set<Address> otherWallets(Client client) throws IOException {
     var others = new HashSet<Address>();
-    for (String each : settings.getProperty("other_wallets", "").split(",")) {
-      Path file = base.resolve(each.strip());
-      if (Files.isRegularFile(file)) {
-        Wallet other = Wallet.load(file);
-        readAs(client, other);
-        others.add(other.address());
-      } else if (!each.isBlank()) {
-        others.add(Address.parse(each.strip()));
-      }
+    for (String each : otherWallets()) {
+      Optional<Wallet> other = keyIn(each);
+      other.ifPresent(it -> readAs(client, it));
+      others.add(other.isPresent() ? other.get().address() : Address.parse(each));
     }
     return others;
+  }
+
+  private Optional<Wallet> keyIn(String name) throws IOException {
+    return Files.isRegularFile(base.resolve(name)) ? Optional.of(Wallet.load(base.resolve(name))) : Optional.empty();
+  }
+
+  /** The first of the other wallets, if its key is given. Gateways that all claim in its book can run side by side. */
+  private Optional<Wallet> groupWallet() throws IOException {
+    return otherWallets().isEmpty() ? Optional.empty() : keyIn(otherWallets().get(0));
   }
 
   Batch batch() {

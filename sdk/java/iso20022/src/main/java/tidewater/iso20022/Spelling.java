@@ -20,7 +20,7 @@ final class Spelling {
 
   private Spelling() {}
 
-  static boolean isAscii(String text) {
+  private static boolean isAscii(String text) {
     return text.chars().allMatch(it -> it < 0x80);
   }
 

@@ -2,15 +2,12 @@ package tidewater.iso20022;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import tidewater.ForbiddenException;
+import tidewater.Receipt;
 import tidewater.TidewaterException;
 
-/**
- * What the pacs.002 says about one transaction, in ISO 20022's external codes. A final one cannot be
- * made without its proof, unless the transaction's own text keeps every gateway from paying it.
- */
+/** What the pacs.002 says about one transaction, in ISO 20022's external codes. */
 final class Status {
   static final String NARRATIVE = "NARR";
   private static final int MAX_DETAIL = 105;
@@ -18,13 +15,11 @@ final class Status {
   private final String code;
   private final String reason;
   private final String detail;
-  private final Optional<Proof> proof;
 
-  private Status(String code, String reason, String detail, Optional<Proof> proof) {
+  private Status(String code, String reason, String detail) {
     this.code = code;
     this.reason = reason;
     this.detail = detail;
-    this.proof = proof;
   }
 
   static Status of(IOException error) {
@@ -36,26 +31,21 @@ final class Status {
     return pending(advice + error.getMessage());
   }
 
-  static Status settled(Proof payment) {
-    if (!payment.receipt().isApplied()) {
+  static Status settled(Receipt payment) {
+    if (!payment.isApplied()) {
       throw new AssertionError("a rejected transfer settles nothing");
     }
-    return new Status("ACSC", NARRATIVE, "transfer " + payment.receipt().id(), Optional.of(payment));
+    return new Status("ACSC", NARRATIVE, "transfer " + payment.id());
   }
 
-  /** @param obstacle has used up the transaction's reference, or is too small for one more return */
-  static Status rejected(Proof obstacle, Refusal refusal) {
-    return new Status("RJCT", refusal.reason(), refusal.detail(), Optional.of(obstacle));
-  }
-
-  /** Only for a fault in the transaction itself, which no setting, clock or header changes. */
-  static Status invalid(String fault) {
-    return new Status("RJCT", NARRATIVE, fault, Optional.empty());
+  /** Only once the ledger keeps every gateway from paying it. */
+  static Status rejected(Refusal refusal) {
+    return new Status("RJCT", refusal.reason(), refusal.detail());
   }
 
   /** For every doubt, timeouts included. The same pacs.008 can safely be given again. */
   static Status pending(String detail) {
-    return new Status("PDNG", NARRATIVE, detail, Optional.empty());
+    return new Status("PDNG", NARRATIVE, detail);
   }
 
   String code() {
@@ -72,15 +62,6 @@ final class Status {
 
   boolean isPending() {
     return code.equals("PDNG");
-  }
-
-  boolean isRejected() {
-    return code.equals("RJCT");
-  }
-
-  /** It says that nothing was paid under the UETR. */
-  boolean isInvalid() {
-    return isRejected() && proof.isEmpty();
   }
 
   /** It repeats only those of the transaction's names that the schema of a pacs.002 allows. */

@@ -1,0 +1,36 @@
+package tidewater;
+
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Whose reference it is. */
+final class Payers {
+  private Payers() {}
+
+  /**
+   * The debited wallets that are the caller's own, or else all that the order debits. The reference
+   * of any other order, such as a hold's end, is its first signer's.
+   */
+  static List<Address> of(Order order, Predicate<Address> isOwn) {
+    List<Address> debited = debitedBy(order);
+    List<Address> own = debited.stream().filter(isOwn).toList();
+    return debited.isEmpty() ? List.of(order.signers().get(0).wallet()) : own.isEmpty() ? debited : own;
+  }
+
+  /** The wallets that a payment or a hold debits. The end of a hold is no new payment. */
+  static List<Address> debitedBy(Order order) {
+    List<Leg> legs = order.action() instanceof Action.Ending ? List.of() : order.action().legs();
+    return legs.stream().map(Leg::from).distinct().toList();
+  }
+
+  /** Whether the reference of an order without claims is this wallet's. */
+  static boolean include(Address wallet, Transfer made) {
+    return of(made.order(), OldClaims.namedPayers(made)::contains).contains(wallet);
+  }
+
+  /** The same for one of its debits. The end of a hold counts only if an outbox has made it. */
+  static boolean countsFor(Address wallet, Transfer debit) {
+    boolean isEnding = debit.order().action() instanceof Action.Ending;
+    return include(wallet, debit) && (!isEnding || OldClaims.hasOne(debit));
+  }
+}

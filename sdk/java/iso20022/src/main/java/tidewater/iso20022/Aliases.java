@@ -1,0 +1,81 @@
+package tidewater.iso20022;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import tidewater.Address;
+import tidewater.Book;
+import tidewater.Outbox.Key;
+
+/**
+ * Holds back a repeat that has gained or lost an id.
+ *
+ * <p>An order claims the next free key of each of its {@link Alias}es, so of two twins that race, the
+ * ledger lets one through. It claims none if a holder of that alias has the same kinds of ids, since that
+ * holder stops the same twins. So thousands of payments with one EndToEndId need not take turns.
+ */
+final class Aliases {
+  private final Books books;
+  private final EarlierPayments earlier;
+  /** Empty for a rejection that an accepted loss has undone. */
+  private final Map<Key, Optional<Precedent>> holders = new ConcurrentHashMap<>();
+
+  Aliases(Books books, EarlierPayments earlier) {
+    this.books = books;
+    this.earlier = earlier;
+  }
+
+  /** The keys that the transaction's order must claim. Throws CancellationException if it has a twin. */
+  List<Key> keysFor(Copy copy, boolean isToBeRejected) throws IOException, InterruptedException {
+    earlier.objectionTo(copy, isToBeRejected).ifPresent(Aliases::holdBack);
+    var keys = new ArrayList<Key>();
+    for (Alias alias : Alias.allOf(copy.ids(), copy.sum())) {
+      for (Address wallet : books.searched()) {
+        nextKey(copy, alias, wallet, isToBeRejected).filter(it -> books.claimed().contains(wallet)).ifPresent(keys::add);
+      }
+    }
+    return keys;
+  }
+
+  private Optional<Key> nextKey(Copy copy, Alias alias, Address wallet, boolean isToBeRejected)
+      throws IOException, InterruptedException {
+    boolean isCovered = false;
+    for (int number = 0; ; number++) {
+      var key = new Key(wallet, alias.key(number));
+      if (!isTaken(key)) {
+        return isCovered ? Optional.empty() : Optional.of(key);
+      }
+      Precedent holder = holders.get(key).orElse(null);
+      if (holder == null) {
+        if (!copy.hasUetr() && !isToBeRejected) {
+          holdBack("it may repeat one that was rejected; to pay it, give it a new UETR");
+        }
+        continue;
+      }
+      // Any other holder may stand for later payments too, of which nothing is known.
+      boolean isAlone = holder.isKeyedBy(alias);
+      if (holder.isTwinOf(copy, alias) && !(isAlone && holder.letsPass(copy, alias, isToBeRejected))) {
+        holdBack(holder.objection());
+      }
+      isCovered |= holder.hasTheSameKindsOfIds(copy) && (!isAlone || isToBeRejected);
+    }
+  }
+
+  private boolean isTaken(Key key) throws IOException, InterruptedException {
+    if (!holders.containsKey(key)) {
+      Optional<Book.Found> found = books.search(key.wallet(), key.key());
+      if (found.isPresent()) {
+        holders.put(key, found.get().await().record().map(Precedent::of));
+      }
+    }
+    return holders.containsKey(key);
+  }
+
+  private static void holdBack(String objection) {
+    throw new CancellationException(objection);
+  }
+}

@@ -1,0 +1,107 @@
+package tidewater.iso20022;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import tidewater.Address;
+import tidewater.Book;
+import tidewater.ForbiddenException;
+import tidewater.NoReceiptException;
+import tidewater.Order;
+import tidewater.Outbox.Key;
+import tidewater.Reference;
+import tidewater.Wallet;
+
+/**
+ * The books of all the bank's wallets. The ledger pays a key once for each wallet, and does not know
+ * whose they are. So a gateway searches them all, and claims in its own and in the group wallet's.
+ */
+final class Books {
+  private final Bank bank;
+  private final List<Address> searched = new ArrayList<>();
+  private final List<Address> claimed;
+
+  Books(Bank bank) throws IOException {
+    this.bank = bank;
+    searched.add(bank.payer().address());
+    searched.addAll(bank.wallets().others());
+    claimed = bank.payer().claimants().stream().map(Wallet::address).toList();
+  }
+
+  List<Address> searched() {
+    return searched;
+  }
+
+  List<Address> claimed() {
+    return claimed;
+  }
+
+  /** What an order under this reference must claim beside it. */
+  List<Key> keysBeside(Reference reference, List<Key> aliases) {
+    var keys = new ArrayList<>(aliases);
+    claimed.stream().skip(1).forEach(wallet -> keys.add(new Key(wallet, reference)));
+    return keys;
+  }
+
+  void catchUp() throws IOException, InterruptedException {
+    for (Address wallet : searched) {
+      try {
+        Reading.patiently(bank.outbox().book(wallet)::catchUp);
+      } catch (ForbiddenException closed) {
+        throw wallet.equals(searched.get(0)) ? closed : new CancellationException("give other_wallets the key file of " + wallet);
+      }
+    }
+  }
+
+  /**
+   * Until a wallet's book is open, an older gateway can pay from it, and claims no alias. So this comes
+   * before the {@link EarlierPayments} are read.
+   */
+  void open() throws NoReceiptException, IOException, InterruptedException {
+    bank.wallets().noteOwn();
+    for (Wallet wallet : bank.payer().claimants()) {
+      if (!Reading.patientlyGet(bank.outbox().book(wallet.address())::isOpen)) {
+        Order note = bank.client().note(wallet, Reference.random());
+        bank.outbox().submit(note, it -> it.signedBy(wallet.signer()));
+      }
+    }
+  }
+
+  Optional<Book.Found> search(Address wallet, Reference key) throws IOException, InterruptedException {
+    Optional<Book.Found> found = Reading.patientlyGet(() -> bank.outbox().book(wallet).search(key));
+    return found.map(it -> () -> awaitOrSearchAgain(it, wallet, key));
+  }
+
+  /** A payment from any of the wallets counts before a rejection. */
+  Optional<Book.Found> search(Reference key) throws IOException, InterruptedException {
+    Optional<Book.Found> best = Optional.empty();
+    for (Address wallet : searched) {
+      Optional<Book.Found> earlier = best;
+      best = search(wallet, key).map(it -> earlier.isEmpty() ? it : paidOrFirst(earlier.get(), it)).or(() -> earlier);
+    }
+    return best;
+  }
+
+  private static Book.Found paidOrFirst(Book.Found first, Book.Found second) {
+    return () -> {
+      Book.Use one = first.await();
+      Book.Use other = isPayment(one) ? one : second.await();
+      return isPayment(other) ? other : one;
+    };
+  }
+
+  private static boolean isPayment(Book.Use use) {
+    return use.isPaid() && Precedent.of(use.record().orElseThrow()).isPaid();
+  }
+
+  private Book.Use awaitOrSearchAgain(Book.Found found, Address wallet, Reference key) throws IOException, InterruptedException {
+    var first = new ArrayList<>(List.of(found));
+    return Reading.patientlyGet(
+        () -> {
+          Optional<Book.Found> next = first.isEmpty() ? bank.outbox().book(wallet).search(key) : Optional.of(first.remove(0));
+          return next.orElseThrow(() -> new CancellationException("the members have accepted a loss; give it again")).await();
+        });
+  }
+}

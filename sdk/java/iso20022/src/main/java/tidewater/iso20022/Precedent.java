@@ -1,0 +1,62 @@
+package tidewater.iso20022;
+
+import java.time.Instant;
+import java.util.Optional;
+import tidewater.Bytes;
+import tidewater.LogRecord;
+import tidewater.Order;
+
+/**
+ * A transaction that a gateway has paid or rejected, as the ledger shows it.
+ *
+ * <p>One that shares an {@link Alias} with it is its <em>twin</em>, unless each has a UETR of its own, or
+ * each a TxId. Nobody here can tell whether twins are one debt or two. So the second is neither paid
+ * nor rejected.
+ *
+ * @param memo for a rejection, that which the payment would have had
+ */
+record Precedent(String reference, Bytes memo, boolean isPaid, Instant time) {
+  static Precedent of(LogRecord record) {
+    Order order = record.transfer().order();
+    Optional<Rejection> rejection = Rejection.of(order);
+    boolean isPaid = rejection.isEmpty() && record.receipt().isApplied();
+    Bytes memo = rejection.map(Rejection::terms).orElse(order.memo());
+    return new Precedent(order.reference().toString(), memo, isPaid, record.transfer().id().deadline());
+  }
+
+  boolean hasUetr() {
+    return Instruction.isUetr(reference);
+  }
+
+  boolean hasTxId() {
+    return Ids.in(memo).filter(Ids::hasTransaction).isPresent();
+  }
+
+  boolean hasTheSameKindsOfIds(Copy copy) {
+    return hasUetr() == copy.hasUetr() && hasTxId() == copy.ids().hasTransaction();
+  }
+
+  /** Whether the alias is of the id that was its key. No second transaction with such ids can be paid. */
+  boolean isKeyedBy(Alias alias) {
+    return !hasUetr() && alias.isTxId() == hasTxId();
+  }
+
+  boolean isTwinOf(Copy copy, Alias shared) {
+    boolean bothHaveTxIds = !shared.isTxId() && hasTxId() && copy.ids().hasTransaction();
+    return !reference.equals(copy.reference()) && !(hasUetr() && copy.hasUetr()) && !bothHaveTxIds;
+  }
+
+  /**
+   * Whether its twin may go ahead all the same. A new id is the way to pay what was rejected, and an
+   * EndToEndId may come again with next month's rent.
+   */
+  boolean letsPass(Copy twin, Alias shared, boolean isToBeRejected) {
+    boolean hasNewId = twin.hasUetr() || twin.ids().hasTransaction() && !hasTxId();
+    return !isPaid && (hasNewId || isToBeRejected) || !shared.isTxId() && Conditions.isDatedAfter(twin.transaction(), time);
+  }
+
+  /** Why its twin must wait, and what the sender can do. */
+  String objection() {
+    return "it may repeat " + (hasUetr() ? "UETR " + reference : "one without a UETR") + "; give it the ids that it had, or only new ones";
+  }
+}
