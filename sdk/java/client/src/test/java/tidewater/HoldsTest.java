@@ -152,7 +152,8 @@ class HoldsTest extends NetworkTest {
     assertEquals(APPLIED, outcome("a", "PAID", client.draft(legs)));
     assertThrows(inUse, () -> outcome("b", "PAID", client.settle(alice, hold)));
     assertEquals(APPLIED, outcome("c", "END", client.settle(alice, hold)));
-    assertEquals(Outcome.NO_HOLD, outcome("d", "END", client.release(alice, hold)));
+    assertThrows(inUse, () -> outcome("d", "END", client.release(alice, hold)));
+    assertEquals(Outcome.NO_HOLD, outcome("d", "LATE", client.release(alice, hold)));
     assertThrows(inUse, () -> outcome("e", "END", client.draft(legs)));
   }
 

@@ -21,14 +21,32 @@ public final class Localnet implements AutoCloseable {
 
   public final Genesis genesis;
   private final Path folder;
-  private final DatagramSocket claim = claimPorts();
+  private final DatagramSocket claim;
   private Process process;
   private final List<ProcessHandle> validators = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
   private int amendments;
 
   public Localnet(Path folder, String... options) throws IOException {
+    this(folder, claimPorts(), options);
+  }
+
+  /** One that a release has stored, with the ports in its genesis. */
+  public static Localnet ofSample(Path folder, String name, int firstPort) throws IOException, InterruptedException {
+    String archive = ROOT.resolve("samples/old/" + name + ".tar.xz").toString();
+    run(new ProcessBuilder("tar", "--no-same-owner", "-xf", archive, "-C", folder.toString()));
+    while (true) {
+      try {
+        return new Localnet(folder, new DatagramSocket(firstPort, InetAddress.getByName("127.0.0.1")));
+      } catch (BindException taken) {
+        Thread.sleep(500);
+      }
+    }
+  }
+
+  private Localnet(Path folder, DatagramSocket claim, String... options) throws IOException {
     this.folder = folder;
+    this.claim = claim;
     start(options);
     genesis = Genesis.load(folder.resolve("localnet/genesis.json"));
   }

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -53,13 +54,7 @@ class OutboxTest extends NetworkTest {
       assertThrows(NoReceiptException.ReferenceInUse.class, pesos);
       assertEquals(paid, pay(outbox, "INV-42", cents(7), NEVER).id());
     }
-
-    String name = client.genesis().network() + "-" + alice.address() + "-paid";
-    Path debits = folder.resolve("read").resolve(name);
-    String before = Files.readString(debits);
-    var outbox = new Outbox(client, debits.getParent());
-    assertEquals(paid, outbox.find(alice.address(), Reference.of("INV-42")).orElseThrow().id());
-    assertEquals(before, Files.readString(debits), "what the command had read was read again");
+    assertEquals(paid, new Outbox(client, folder.resolve("read")).find(alice.address(), Reference.of("INV-42")).orElseThrow().id());
   }
 
   @Test
@@ -129,32 +124,33 @@ class OutboxTest extends NetworkTest {
 
   /** Otherwise each run of a large batch would only leave another expired order behind. */
   @Test
-  void aSlowProofOfExpiryTakesNothingOffTheNextOrdersLife() throws Exception {
+  void aSlowReadingTakesNothingOffTheOrdersLife() throws Exception {
     Instant deadline = client.deadlineIn(Duration.ofSeconds(50));
-    assertTrue(deadlineAfterASlowProof(deadline).isAfter(deadline.plusSeconds(1)));
+    assertTrue(deadlineAfterASlowReading(deadline).isAfter(deadline.plusSeconds(1)));
   }
 
   @Test
   void butItDoesNotMoveACutOff() throws Exception {
     Instant cutOff = client.now().plusSeconds(50);
-    assertTrue(deadlineAfterASlowProof(cutOff).compareTo(cutOff) <= 0);
+    assertTrue(deadlineAfterASlowReading(cutOff).compareTo(cutOff) <= 0);
   }
 
-  private Instant deadlineAfterASlowProof(Instant given) throws Exception {
+  private Instant deadlineAfterASlowReading(Instant given) throws Exception {
     var outbox = new Outbox(client, folder.resolve("outbox"));
     UnaryOperator<Transfer> sign = it -> it.signedBy(alice.signer());
     Order late = aliceToBob(1).order().withDeadline(client.now().minusSeconds(5));
     assertThrows(NoReceiptException.Expired.class, () -> outbox.submit(late, sign));
 
-    int turns = client.reads.expiryChecks.drainPermits();
-    Order repeat = late.withDeadline(given);
-    var payment = new FutureTask<>(() -> outbox.submit(repeat, sign));
-    new Thread(payment).start();
-    while (!client.reads.expiryChecks.hasQueuedThreads() && !payment.isDone()) {
-      Thread.sleep(10);
+    var restarted = new Outbox(client, folder.resolve("outbox"));
+    var payment = new FutureTask<>(() -> restarted.submit(late.withDeadline(given), sign));
+    var thread = new Thread(payment);
+    synchronized (restarted.book(alice.address()).copy) {
+      thread.start();
+      while (thread.getState() != Thread.State.BLOCKED && !payment.isDone()) {
+        Thread.sleep(10);
+      }
+      Thread.sleep(2000);
     }
-    Thread.sleep(2000);
-    client.reads.expiryChecks.release(turns);
     Instant deadline = payment.get().id().deadline();
     assertEquals(BOBS_BALANCE + 1, balance(bob, "USD"));
     return deadline;
@@ -198,7 +194,7 @@ class OutboxTest extends NetworkTest {
   }
 
   @Test
-  void aGroupPaysEachReferenceOnceAndSavesItsDebits() throws Exception {
+  void aGroupPaysEachReferenceOnce() throws Exception {
     Path path = folder.resolve("outbox");
     var outbox = new Outbox(client, path);
     UnaryOperator<Transfer> sign = it -> it.signedBy(alice.signer());
@@ -210,23 +206,45 @@ class OutboxTest extends NetworkTest {
     }
     Outbox.Started repeat = group.add(orders.get(7), sign);
     Order other = aliceToBob(2).order().withReference(orders.get(8).reference());
-    Outbox.Started conflict = group.add(other, NEVER);
     group.start();
+    started.get(8).await();
+    Outbox.Started conflict = outbox.group().add(other, sign);
     assertEquals(started.get(7).await().id(), repeat.await().id());
     assertThrows(NoReceiptException.ReferenceInUse.class, conflict::await);
     for (Outbox.Started each : started) {
       assertTrue(each.await().isApplied());
     }
-    outbox.saveDebits();
-    String name = network.genesis.network() + "-" + alice.address() + "-paid";
-    String paid = Files.readString(path.resolve(name));
-    assertTrue(orders.stream().allMatch(it -> paid.contains(it.reference().bytes().toString())));
 
-    // A rival's debit has no receipt here, so the count shows that the statement must be read.
     assertTrue(outbox.submit(aliceToBob(1).order(), sign).isApplied());
     Receipt rivals = pay("rival", "INV-1", cents(1), sign);
     assertEquals(rivals.id(), outbox.find(alice.address(), Reference.of("INV-1")).orElseThrow().id());
     assertEquals(started.get(9).await().id(), new Outbox(client, path).submit(orders.get(9), NEVER).id());
     assertEquals(BOBS_BALANCE + 152, balance(bob, "USD"));
+  }
+
+  /** A plain debit changes the head of a book that is not open yet. */
+  @Test
+  void aGroupThatHasGoneStaleIsSignedAgainAsAWhole() throws Exception {
+    var outbox = new Outbox(client, folder.resolve("outbox"));
+    var isFirst = new AtomicBoolean(true);
+    var signatures = new AtomicInteger();
+    Executable meanwhile =
+        () -> {
+          signatures.incrementAndGet();
+          assertTrue(!isFirst.getAndSet(false) || client.submit(aliceToBob(1)).isApplied());
+        };
+    Outbox.Group group = outbox.group();
+    var started = new ArrayList<Outbox.Started>();
+    for (int count = 0; count < 20; count++) {
+      started.add(group.add(aliceToBob(1).order(), signingAfter(meanwhile)));
+    }
+    group.start();
+    client.submit(aliceToBob(1));
+    assertTrue(started.get(0).await().isApplied());
+    assertTrue(signatures.get() > 21, signatures + " signatures");
+    for (Outbox.Started each : started) {
+      assertTrue(each.await().isApplied());
+    }
+    assertEquals(BOBS_BALANCE + 22, balance(bob, "USD"));
   }
 }

@@ -56,15 +56,36 @@ class RepeatsTest extends NetworkTest {
     assertEquals(paid.position(), outbox.submit(repeat, it -> it.signedBy(alice.signer())).position());
   }
 
+  /** As an outbox without books made it: in the layout of an order, with one named payer. */
+  private static Transfer claimingByItsDeadline(Order order) {
+    Instant deadline = Instant.ofEpochSecond(order.deadline().getEpochSecond(), 999_984_000);
+    Bytes action = ActionLayout.encode(order.action());
+    Order.Party payer = order.signers().get(0);
+    var out = new Encoder().bytes(Bytes.fromHex("114f")).bytes(order.network()).bytes(order.reference().bytes());
+    out.uint(Micros.of(deadline), 8).uint(0, 2).uint(action.size(), 2).uint(1, 1).address(payer.wallet()).address(payer.key());
+    return Transfer.of(out.bytes(action).bytes(new Bytes(new byte[Layout.SIGNATURE_SIZE])).finish());
+  }
+
+  @Test
+  void aProgramWithoutBooksPaysOnlyUntilTheBookOpens() throws Exception {
+    var outbox = new Outbox(client, folder.resolve("outbox"));
+    Order before = aliceToBob(1).order();
+    Receipt paid = client.submit(claimingByItsDeadline(before).signedBy(alice.signer()));
+    assertTrue(outbox.submit(aliceToBob(1).order(), it -> it.signedBy(alice.signer())).isApplied());
+    assertEquals(paid.id(), outbox.submit(before, it -> it.signedBy(alice.signer())).id());
+    Transfer after = claimingByItsDeadline(aliceToBob(1).order()).signedBy(alice.signer());
+    assertEquals(Outcome.DUPLICATE_REFERENCE, client.submit(after).outcome());
+  }
+
   /** A liar could make up a count of debits with it, in the place of a payment. */
   @Test
   void aRejectionThatTheLedgerHasNotKeptIsNoDebit() throws Exception {
     Order order = client.order(alice, bob.address(), new Amount("USD", 1L << 50));
     for (boolean claims : new boolean[] {false, true}) {
-      Transfer unsigned = claims ? Layout.claiming(order, List.of(alice.address())) : order.signedBy();
+      Transfer unsigned = claims ? claimingByItsDeadline(order) : order.signedBy();
       var record = new LogRecord(unsigned, client.submit(unsigned.signedBy(alice.signer())));
       assertFalse(record.receipt().isApplied());
-      var debited = Finality.debitedCurrencies(alice.address(), record, client.epochs().chain());
+      var debited = OldClaims.debitedCurrencies(alice.address(), record, client.epochs().chain());
       assertEquals(claims ? List.of("USD") : List.of(), debited);
     }
   }

@@ -273,7 +273,7 @@ class VectorsTest {
   void references() {
     for (JsonNode vector : vectors.get("references")) {
       assertEquals(bytes(vector, "reference"), Reference.of(text(vector, "text")).bytes());
-      assertEquals(text(vector, "shown"), Reference.of(text(vector, "text")).toString());
+      assertEquals(text(vector, "shown"), new Reference(bytes(vector, "reference")).toString());
     }
   }
 
