@@ -6,7 +6,7 @@
 
 use tidewater_protocol::{
     Action, Currency, Leg, Order, Policy, PublicKey, Reference, Setting, Settings, Signatory,
-    Timestamp, Transfer, TransferError, TransferOrder, WalletId,
+    Timestamp, Transfer, TransferError, WalletId,
 };
 
 use crate::{Client, ReadError};
@@ -21,7 +21,14 @@ impl Client {
             signers,
             action,
             memo: Vec::new(),
+            claims: Vec::new(),
+            text: Vec::new(),
         }
+    }
+
+    /// A note, which uses up a key and pays nothing. Give it to an [`Outbox`](crate::Outbox), which adds its claim.
+    pub async fn note(&self, signer: Signatory, key: Reference, memo: Vec<u8>) -> Order {
+        Order { reference: key, memo, ..self.order_for(vec![signer], Action::Note).await }
     }
 
     pub(crate) async fn deadline(&self) -> Timestamp {
@@ -123,14 +130,14 @@ pub fn with_keys(
     order
 }
 
+/// The order under the reference that this text gives, or `None` if [that refuses it](Reference::from_text).
+/// A text that the reference's 16 bytes cannot show travels with it, and every member can read it.
+pub fn with_reference(order: Order, text: &str) -> Option<Order> {
+    let reference = Reference::from_text(text)?;
+    Some(Order { reference, text: Reference::text_to_carry(text).into(), ..order })
+}
+
 /// The order with zeros in place of its signatures, as a plain transfer where that will do.
 pub fn unsigned(order: &Order) -> Result<Transfer, TransferError> {
-    let Action::Pay { legs } = &order.action else { return order.unsigned() };
-    let [Leg { from, to: payee, currency, amount }] = legs[..] else { return order.unsigned() };
-    if order.signers != [Signatory::first_key_of(from)] {
-        return order.unsigned();
-    }
-    let Order { network, reference, deadline, memo, .. } = order.clone();
-    let plain = TransferOrder { network, payee, currency, amount, reference, deadline, memo };
-    Transfer::assemble(plain.signed_bytes(from)?, &[0; 64])
+    order.shortest_unsigned()
 }

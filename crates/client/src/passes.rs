@@ -51,6 +51,12 @@ impl Client {
         self.directory().passes.own_wallets.read().contains(&wallet)
     }
 
+    /// The key that was given to [`Self::read_with`].
+    pub(crate) fn reading_key(&self, wallet: WalletId) -> Option<Signer> {
+        let sources = self.directory().passes.sources.lock();
+        Some(sources.get(&Scope::Wallet(wallet))?.renewal.as_ref()?.signer.clone())
+    }
+
     pub(crate) fn has_pass_for(&self, wallet: WalletId) -> bool {
         self.directory().passes.covering(&[wallet], self.network().committee().network()).is_some()
     }
@@ -60,7 +66,7 @@ impl Network {
     /// It is `None` while the newest known epoch has none, and may have ended long ago.
     pub(crate) fn has_bound_passes(&self) -> Option<bool> {
         let has_heard_quorum = self.refreshes.has_heard_quorum.load(Relaxed);
-        Some(self.committee().configuration().has_bound_passes())
+        Some(self.committee().configuration().rules().bound_passes)
             .filter(|&it| it || has_heard_quorum)
     }
 }

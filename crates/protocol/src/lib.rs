@@ -19,6 +19,7 @@ mod attestation;
 mod bans;
 mod batch;
 mod block;
+mod book;
 mod bound_pass;
 mod bundle;
 mod claim;
@@ -55,6 +56,7 @@ mod signing;
 mod statements;
 mod time;
 mod transfer;
+mod version;
 mod wallet;
 
 pub use action::{Action, Leg, Setting, Signatory};
@@ -71,11 +73,12 @@ pub use block::{
     Block, BlockBody, BlockDigest, BlockHeader, BlockRef, Bundled, Commit, CommitCertificate,
     CommitError, CommitVote, QuorumCertificate, Rank, Vote,
 };
+pub use book::{BookClaim, BookEntry, BookStatus, Head};
 pub use bound_pass::BoundPass;
 pub use bundle::{Bundle, BundleCertificate, BundleDigest};
 pub use coding::{Coding, Duty, Keep, KeptPieces, PIECE_COUNT, PIECES_NEEDED, PieceSet};
 pub use committee::Committee;
-pub use configuration::{Configuration, FIRST_LIVE_VERSION, FIRST_VERSION, NEWEST_VERSION};
+pub use configuration::Configuration;
 pub use cut::{CertifiedSeal, Cut, CutMeter, CutRanges, Seal, SealVote};
 pub use digest::Digest;
 pub use genesis::{CurrencyRules, Genesis, GenesisError, LinkKey, Member, NetworkId};
@@ -111,4 +114,5 @@ pub use signing::{
 pub use statements::{LinkSigner, Row, Sheet, SheetRow, Statements, StorageStatement};
 pub use time::{Now, Timestamp, Uptime};
 pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};
+pub use version::{FIRST_VERSION, NEWEST_VERSION, Rules};
 pub use wallet::{Currency, CurrencyError, WalletKey};

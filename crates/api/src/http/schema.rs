@@ -69,6 +69,7 @@ pub enum Rejection {
     HoldExpired,
     TooManyHolds,
     ApprovalRequired,
+    StaleBook,
 }
 
 /// A key that signs, and the wallet for which it does.
@@ -117,6 +118,8 @@ pub enum Action {
         terms: HoldTerms,
         hold: String,
     },
+    /// Uses up the keys that its order claims, unpaid.
+    Note,
 }
 
 /// What a hold keeps, for whom, and who decides until when.
@@ -135,6 +138,18 @@ pub struct HoldTerms {
 pub struct HoldStatus {
     id: String,
     open: bool,
+    height: u64,
+    timestamp: u64,
+}
+
+/// A wallet's book after the block at `height`.
+#[derive(Deserialize, ToSchema)]
+pub struct BookStatus {
+    wallet: String,
+    /// The hash of all its entries.
+    head: String,
+    /// How many entries it has.
+    count: u64,
     height: u64,
     timestamp: u64,
 }

@@ -120,6 +120,7 @@ impl Client {
         since: Option<Timestamp>,
         until: Option<Timestamp>,
     ) -> Result<StatementEvidence, ReadError> {
+        self.await_block_after(since).await;
         let latest = self.confirmed_balance(wallet, currency).await?.into_inner();
         let (since, until) = (since.unwrap_or(Timestamp(0)), until.unwrap_or(Timestamp::NEVER));
         let (proven, mut end) = (proven_until(&latest.statement), End::from(latest.statement));
@@ -157,7 +158,7 @@ impl Client {
     ) -> Result<Reading<T>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
             let verified = AtomicU32::new(0);
-            let walk = |validator| history_from(&roster, validator, start, end, keep, &verified);
+            let walk = |it| history_from(&roster, Arc::as_ref(it), start, end, keep, &verified);
             race(self.directory(), &roster, &verified, walk).await
         };
         self.in_newest_epoch(read).await

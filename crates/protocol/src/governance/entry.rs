@@ -84,6 +84,8 @@ impl GovernanceEntry {
     /// is the validator's link key. For the others any key will do, and it needs no wallet.
     pub fn order(self, network: NetworkId, submitter: PublicKey, deadline: Timestamp) -> Order {
         Order {
+            claims: Vec::new(),
+            text: Vec::new(),
             network,
             reference: Reference([0; 16]),
             deadline,
@@ -176,8 +178,8 @@ impl GovernanceEntry {
         };
         let is_about_coding = matches!(self, Self::Keeps(_)) || sets(AddedParameter::CodeAfterMs);
         (configuration.is_early() || !self.is_early())
-            && (configuration.has_holds() || !sets(AddedParameter::MaxHolds))
-            && (configuration.knows_coding() || !is_about_coding)
+            && (configuration.rules().holds || !sets(AddedParameter::MaxHolds))
+            && (configuration.rules().coding || !is_about_coding)
     }
 
     pub(crate) fn is_early(&self) -> bool {
