@@ -23,6 +23,11 @@ record EarlierKeys(Map<String, Account> accounts) {
   static final EarlierKeys NONE = new EarlierKeys(Map.of());
 
   private static final int CHECKSUM_SIZE = 32;
+  /**
+   * Ranks a plain payment behind an outbox's under the same key. An outbox without books did not see a
+   * plain fee of the last minute, so it may have told its own, later payment as the key's answer.
+   */
+  private static final long PLAIN = 1L << 62;
 
   /** @param since debits from before this may be missing */
   record Account(Optional<Anchor> anchor, Instant since, Map<UUID, Long> words) {}
@@ -33,7 +38,7 @@ record EarlierKeys(Map<String, Account> accounts) {
       Long other = account.words.get(key);
       word = other == null ? word : Long.valueOf(word == null ? other : BookEntry.answering(word, other));
     }
-    return Optional.ofNullable(word);
+    return Optional.ofNullable(word).map(it -> it & ~PLAIN);
   }
 
   /** Reads only what it lacks of these opening entries. Gives itself if that is nothing. */
@@ -55,7 +60,8 @@ record EarlierKeys(Map<String, Account> accounts) {
 
   private static Optional<BookEntry> entryOf(LogRecord debit) {
     Receipt receipt = debit.receipt();
-    return Optional.of(new BookEntry(debit.transfer().order().reference(), receipt.position(), receipt.isApplied()));
+    var entry = new BookEntry(debit.transfer().order().reference(), receipt.position(), receipt.isApplied());
+    return Optional.of(OldClaims.hasOne(debit.transfer()) ? entry : new BookEntry(entry.key(), entry.word() | PLAIN));
   }
 
   private static Map<UUID, Long> with(Map<UUID, Long> words, List<BookEntry> entries) {

@@ -23,9 +23,9 @@ final class Payers {
     return legs.stream().map(Leg::from).distinct().toList();
   }
 
-  /** Whether the reference of an order without claims is this wallet's. */
+  /** Whether an order from before a wallet's book has used up its reference. One with claims names only other payers. */
   static boolean include(Address wallet, Transfer made) {
-    return of(made.order(), OldClaims.namedPayers(made)::contains).contains(wallet);
+    return made.order().claims().isEmpty() && of(made.order(), OldClaims.namedPayers(made)::contains).contains(wallet);
   }
 
   /** The same for one of its debits. The end of a hold counts only if an outbox has made it. */

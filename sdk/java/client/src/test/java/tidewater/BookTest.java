@@ -83,6 +83,7 @@ class BookTest extends NetworkTest {
 
   @Test
   void theNextProcessReadsOnlyWhatIsNew() throws Exception {
+    useAWalletWithoutABook();
     payPlainly("EARLIER");
     pay(outbox("kept"), "A", 1);
     outbox("kept").book(alice.address()).catchUp();
@@ -99,6 +100,7 @@ class BookTest extends NetworkTest {
 
   @Test
   void aLiarHidesNoKey() throws Exception {
+    useAWalletWithoutABook();
     List<TransferId> ids = List.of(payPlainly("FIRST").id(), payPlainly("SECOND").id(), pay(outbox("one"), "A", 1).id(), pay(outbox("one"), "B", 1).id());
     List<BiConsumer<String, ObjectNode>> lies =
         List.of(
@@ -135,6 +137,7 @@ class BookTest extends NetworkTest {
   /** The proxy gives one entry at a time, so the horizon can end the reading before the oldest. */
   @Test
   void aHorizonEndsTheReadingOnlyAtAProvenAgeAndBindsNoOtherOutbox() throws Exception {
+    useAWalletWithoutABook();
     payPlainly("EARLIER");
     pay(outbox("one"), "OLD", 1);
     pay(outbox("one"), "LAST OLD", 1);
@@ -182,6 +185,7 @@ class BookTest extends NetworkTest {
   /** A quiet network uses the same positions again, so the book would open with the same entries. */
   @Test
   void earlierDebitsThatALossHasReplacedAreReadAgain() throws Exception {
+    useAWalletWithoutABook();
     acceptLoss();
     long position = payPlainly("LOST").position();
     assertTrue(outbox("kept").find(alice.address(), Reference.of("LOST")).isPresent());

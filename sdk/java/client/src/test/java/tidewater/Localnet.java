@@ -138,6 +138,11 @@ public final class Localnet implements AutoCloseable {
     run("governance", "wait", name);
   }
 
+  /** To the first with books. */
+  public void raiseVersion() throws IOException, InterruptedException {
+    amend("--raise-version", "7");
+  }
+
   public void signal(String name, int validator) throws IOException, InterruptedException {
     String command = "kill -s " + name + " " + validators.get(validator).pid();
     assertEquals(0, new ProcessBuilder("sh", "-c", command).start().waitFor());

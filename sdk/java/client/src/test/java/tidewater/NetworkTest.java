@@ -1,6 +1,7 @@
 package tidewater;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,7 +18,7 @@ public abstract class NetworkTest {
   protected Wallet bob;
 
   @BeforeEach
-  void start() throws IOException {
+  protected void start() throws IOException {
     network = new Localnet(folder);
     client = network.client();
     alice = network.wallet("alice");
@@ -27,6 +28,15 @@ public abstract class NetworkTest {
   @AfterEach
   void stop() {
     network.close();
+  }
+
+  /** Alice's first payment has opened her book. From now on, her name stands for a wallet that has none. */
+  protected void useAWalletWithoutABook() throws IOException {
+    Path wallets = folder.resolve("localnet/wallets");
+    Files.move(wallets.resolve("carol.key"), wallets.resolve("swapped"));
+    Files.move(wallets.resolve("alice.key"), wallets.resolve("carol.key"));
+    Files.move(wallets.resolve("swapped"), wallets.resolve("alice.key"));
+    alice = network.wallet("alice");
   }
 
   protected static Amount cents(long count) {

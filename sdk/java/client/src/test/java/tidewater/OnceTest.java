@@ -54,7 +54,9 @@ class OnceTest extends NetworkTest {
         return new Answer("killed", signed.get().id(), null, signed.get());
       } catch (NoReceiptException.ReferenceInUse conflict) {
         return Answer.of("conflict");
-      } catch (NoReceiptException.Expired | NoReceiptException.Refused notSoFar) {
+      } catch (NoReceiptException.Refused refused) {
+        return Answer.of(refused.reason().equals("no_hold") ? "hold_ended" : "unpaid");
+      } catch (NoReceiptException.Expired notSoFar) {
         return Answer.of("unpaid");
       }
     }

@@ -225,6 +225,7 @@ class OutboxTest extends NetworkTest {
   /** A plain debit changes the head of a book that is not open yet. */
   @Test
   void aGroupThatHasGoneStaleIsSignedAgainAsAWhole() throws Exception {
+    useAWalletWithoutABook();
     var outbox = new Outbox(client, folder.resolve("outbox"));
     var isFirst = new AtomicBoolean(true);
     var signatures = new AtomicInteger();

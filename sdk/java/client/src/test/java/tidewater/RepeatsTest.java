@@ -68,8 +68,11 @@ class RepeatsTest extends NetworkTest {
 
   @Test
   void aProgramWithoutBooksPaysOnlyUntilTheBookOpens() throws Exception {
+    useAWalletWithoutABook();
     var outbox = new Outbox(client, folder.resolve("outbox"));
     Order before = aliceToBob(1).order();
+    Transfer fee = aliceToBob(2).order().withReference(before.reference()).signedBy(alice.signer());
+    assertTrue(client.submit(fee).isApplied());
     Receipt paid = client.submit(claimingByItsDeadline(before).signedBy(alice.signer()));
     assertTrue(outbox.submit(aliceToBob(1).order(), it -> it.signedBy(alice.signer())).isApplied());
     assertEquals(paid.id(), outbox.submit(before, it -> it.signedBy(alice.signer())).id());
@@ -80,6 +83,7 @@ class RepeatsTest extends NetworkTest {
   /** A liar could make up a count of debits with it, in the place of a payment. */
   @Test
   void aRejectionThatTheLedgerHasNotKeptIsNoDebit() throws Exception {
+    useAWalletWithoutABook();
     Order order = client.order(alice, bob.address(), new Amount("USD", 1L << 50));
     for (boolean claims : new boolean[] {false, true}) {
       Transfer unsigned = claims ? claimingByItsDeadline(order) : order.signedBy();

@@ -60,7 +60,7 @@ final class Books {
    * before the {@link EarlierPayments} are read.
    */
   void open() throws NoReceiptException, IOException, InterruptedException {
-    bank.wallets().noteOwn();
+    bank.wallets().enrol();
     for (Wallet wallet : bank.payer().claimants()) {
       if (!Reading.patientlyGet(bank.outbox().book(wallet.address())::isOpen)) {
         Order note = bank.client().note(wallet, Reference.random());

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import tidewater.Address;
 
 /**
@@ -40,7 +41,25 @@ record Wallets(Path file, Address own, Set<String> names, Set<Address> listed) {
     return others;
   }
 
-  void noteOwn() throws IOException {
+  /**
+   * Comes before the first signature. It notes this wallet and then looks for others, so of two gateways
+   * that start together on one machine, one at least sees that its settings leave the other out.
+   */
+  void enrol() throws IOException {
+    checkListed();
+    noteOwn();
+    checkListed();
+  }
+
+  private void checkListed() throws IOException {
+    for (Address other : others()) {
+      if (!listed.contains(other)) {
+        throw new CancellationException("list in other_wallets: " + other);
+      }
+    }
+  }
+
+  private void noteOwn() throws IOException {
     for (String name : names) {
       if (!lines().contains(own + " " + name)) {
         Files.writeString(file, "\n" + own + " " + name + "\n", CREATE, APPEND, SYNC);

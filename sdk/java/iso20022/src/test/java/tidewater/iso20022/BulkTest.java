@@ -55,7 +55,7 @@ class BulkTest extends GatewayFixture {
   }
 
   @Test
-  void invalidTransactionsShareTheirReadingOfTheDebits() throws Exception {
+  void invalidTransactionsShareTheirReadingOfTheBook() throws Exception {
     var reads = new AtomicInteger();
     Endpoint own = network.genesis.endpoints().get(0);
     int count = 200;
@@ -76,7 +76,7 @@ class BulkTest extends GatewayFixture {
           throw new UncheckedIOException(new IOException("the signer failed"));
         };
     List<Integer> items = IntStream.range(0, 10_000).boxed().toList();
-    var statuses = new Batch(128).settle(new Outbox(client, folder), items, it -> it, failing);
+    var statuses = new Batch(128).settle(new Outbox(client, folder), items, it -> it, it -> List.of(), failing);
     assertEquals(items.size(), statuses.stream().filter(Status::isPending).count());
     assertTrue(calls.get() <= 256, calls + " calls");
   }

@@ -56,7 +56,7 @@ class FinalityTest extends GatewayFixture {
   }
 
   @Test
-  void aGatewayThatCannotVetoRejectsNothing() throws Exception {
+  void aGatewayThatMayNotSpendAloneRejectsNothing() throws Exception {
     var policy = new Setting.Policy(List.of(alice.address(), bob.address()), 2, List.of());
     assertTrue(client.submit(client.change(alice, "USD", policy).signedBy(alice.signer(), bob.signer())).isApplied());
     var transactions = List.of(inDollars(), inDollars().replace("BANKMXMM", "NEWBMXMM"));
@@ -71,7 +71,7 @@ class FinalityTest extends GatewayFixture {
   }
 
   @Test
-  void anIssuerVetoesInItsOwnCurrency() throws Exception {
+  void anIssuerRejectsWithoutAnAccount() throws Exception {
     String issuers = "17.05\nkey = localnet/wallets/issuer.key";
     var transactions = List.of(inDollars().replace("BANKMXMM", "NEWBMXMM"));
     assertEquals(List.of("RJCT NARR"), run(issuers, transactions));
@@ -91,7 +91,7 @@ class FinalityTest extends GatewayFixture {
   }
 
   @Test
-  void theAnnouncementOfAKilledRunDoesNotHoldUpItsOwnTransaction() throws Exception {
+  void aKilledRunDoesNotHoldUpItsOwnTransaction() throws Exception {
     String transaction = withIds("INV-1", "");
     leaveUnsent(transaction);
     assertEquals(List.of("ACSC NARR"), run("17.05", List.of(transaction)));
@@ -129,11 +129,11 @@ class FinalityTest extends GatewayFixture {
     assertEquals(List.of("ACSC NARR", "RJCT AM05", "RJCT AM05"), statuses);
   }
 
-  /** As after an accepted loss. */
+  /** The gateway of 0ee91255 kept a rejection only in such a file. */
   @Test
-  void aNoteWithoutItsVetoGetsOne() throws Exception {
+  void aRejectionThatOnlyAFileKnowsGetsANote() throws Exception {
     var transactions = List.of(inDollars());
-    var notes = new Rejections(folder.resolve("localnet/outbox"), client.genesis().network());
+    var notes = new RejectionFiles(folder.resolve("localnet/outbox"), client.genesis().network());
     notes.add(new Memo("s").of(Instruction.of(parts(transactions).get(0))));
     assertEquals(List.of("RJCT NARR"), run("17.05\nsalt = s", transactions));
     assertEquals(List.of("RJCT NARR"), run("17.05\nsalt = s\noutbox = new", transactions));

@@ -7,6 +7,8 @@ import com.prowidesoftware.swift.model.mx.AbstractMX;
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +36,18 @@ abstract class GatewayFixture extends NetworkTest {
   static final String BIC = "BANKMXMMXXX";
   /** A lock that keeps a test that loads them all from one whose orders live only seconds. */
   static final String CORES = "cores";
+  /** Settings by which the same bank pays from Carol's wallet. */
+  static final String CAROLS = "\nkey = localnet/wallets/carol.key";
+  static final String KNOWS_ALICE = "\nother_wallets = localnet/wallets/alice.key";
   static final int KILLED = 128 + 9;
+
+  /** A gateway that never gets its report out. So it is still there, however late its kill. */
+  static final class Speechless {
+    public static void main(String[] arguments) throws Exception {
+      var stuck = new PrintStream(new PipedOutputStream(new PipedInputStream(1)));
+      new Gateway(Path.of(""), stuck, System.err).run(List.of(arguments));
+    }
+  }
 
   static String sample() throws Exception {
     return Files.readString(EXAMPLE.resolve("pacs.008.xml"));
@@ -97,7 +110,7 @@ abstract class GatewayFixture extends NetworkTest {
   }
 
   /** More settings may follow the {@code rate}, each on a line of its own. */
-  private String settings(String rate, String output) throws Exception {
+  String settings(String rate, String output) throws Exception {
     String settings = Files.readString(EXAMPLE.resolve("gateway.properties"));
     // As some editors save it, with a byte order mark before the first key.
     settings = "\ufeff" + settings.substring(settings.indexOf("genesis ="));
@@ -106,10 +119,14 @@ abstract class GatewayFixture extends NetworkTest {
   }
 
   Process launch(String rate, String output, String... arguments) throws Exception {
+    return launch(Gateway.class, rate, output, arguments);
+  }
+
+  Process launch(Class<?> main, String rate, String output, String... arguments) throws Exception {
     String java = ProcessHandle.current().info().command().orElseThrow();
     String classes = System.getProperty("java.class.path");
     var command = new ArrayList<>(List.of(java, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
-    command.addAll(List.of("-cp", classes, Gateway.class.getName(), settings(rate, output)));
+    command.addAll(List.of("-cp", classes, main.getName(), settings(rate, output)));
     command.addAll(List.of(arguments));
     return new ProcessBuilder(command)
         .directory(folder.toFile())

@@ -3,8 +3,6 @@ package tidewater.iso20022;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,17 +28,22 @@ class LossesTest extends GatewayFixture {
     var unlisted = List.of(named.replace(BIC, "NOBANKXX"), withIds("B", BOTH_IDS).replace(BIC, "NOBANKXX"));
     assertEquals(List.of("RJCT NARR", "RJCT NARR"), run("17.05", unlisted));
     acceptLoss(30);
-    // That spares the wait for the end of the announcement.
-    try (var files = Files.newDirectoryStream(folder.resolve("localnet/outbox"), "*.index")) {
-      Path index = files.iterator().next();
-      Files.write(index, Files.readAllLines(index).stream().filter(it -> !it.contains("announcement")).toList());
-    }
     var repeats = List.of(unlisted.get(0).replace("<Nm>", "<Nm> ").replace("Alice", "ALICE"), unlisted.get(1).replace(BOTH_IDS, "<TxId>1</TxId>"));
     assertEquals(List.of("RJCT NARR", "PDNG NARR"), run("17.05\nbank.NOBANKXX = localnet/wallets/maria.key", repeats));
   }
 
   @Test
-  void anUndonePaymentEndsNoAnnouncementOfARival() throws Exception {
+  void whatGotAm05IsNotPaidOnceItsUetrIsFreeAgain() throws Exception {
+    var mistaken = List.of(transaction(UETR).replace("25.00", "26.00"));
+    run("17.05", List.of(transaction(UETR)));
+    assertEquals(List.of("RJCT AM05"), run("17.05", mistaken));
+    acceptLoss(30);
+    assertEquals(List.of("RJCT NARR"), run("17.05", mistaken));
+    assertEquals(List.of(), pesos().lines());
+  }
+
+  @Test
+  void anUndonePaymentAndItsRepeatWithOtherIdsAreNotBothPaid() throws Exception {
     var lost = new ArrayList<String>();
     while (lost.size() < 30) {
       lost.add(inDollars());
@@ -51,8 +54,8 @@ class LossesTest extends GatewayFixture {
     }
     acceptLoss(15);
     var bare = List.of(withIds("A", "<TxId>1</TxId>"));
-    Runnable repeat = () -> assertDoesNotThrow(() -> run("17.05", bare));
-    assertEquals(List.of("ACSC"), settleAfter(repeat, "17.05\noutbox = rival\nprovider.quote_seconds = 55", full));
+    Runnable repeat = () -> assertEquals(List.of("ACSC NARR"), assertDoesNotThrow(() -> run("17.05", bare)));
+    assertEquals(List.of("PDNG"), settleAfter(repeat, "17.05\noutbox = rival\nprovider.quote_seconds = 55", full));
     assertEquals(25_00, dollars());
   }
 }

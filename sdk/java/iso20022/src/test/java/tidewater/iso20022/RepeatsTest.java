@@ -2,23 +2,31 @@ package tidewater.iso20022;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static tidewater.ExpectedFailure.expectFailure;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewater.Address;
 import tidewater.Bytes;
 import tidewater.Order;
 import tidewater.Reference;
+import tidewater.Signer;
+import tidewater.Wallet;
 
 /** A repeat that is not the same text is neither paid again nor rejected. */
 class RepeatsTest extends GatewayFixture {
@@ -31,7 +39,6 @@ class RepeatsTest extends GatewayFixture {
       bank.USABA.222 = localnet/wallets/maria.key
       bank.name.Uno = localnet/wallets/maria.key
       bank.name.Uno\\ SA = localnet/wallets/maria.key""";
-  private static final String CAROLS = "\nkey = localnet/wallets/carol.key";
 
   private final List<String> firsts = new ArrayList<>();
   private final List<String> repeats = new ArrayList<>();
@@ -94,6 +101,7 @@ class RepeatsTest extends GatewayFixture {
   /** The gateway of b1e7e849 made this memo. */
   @Test
   void aMemoWithoutIdsIsRecognizedAndRejectsNoOtherSpelling() throws Exception {
+    useAWalletWithoutABook();
     Bytes memo =
         Bytes.fromHex(
             "1f939ab7ea1dc74915c0a771f7aec9797c7890c3de317de7dae6c0f81029be88c083025dc9a503445645"
@@ -142,6 +150,7 @@ class RepeatsTest extends GatewayFixture {
 
   @Test
   void norIfTheFirstHasAMemoWithoutIds() throws Exception {
+    useAWalletWithoutABook();
     gainAndLoseEachId();
     changeIds("<TxId>6</TxId>", uetr());
     changeIds("<TxId>T 7</TxId>", "<TxId>T\u00a07</TxId>");
@@ -163,13 +172,15 @@ class RepeatsTest extends GatewayFixture {
 
   @Test
   void norIfThatWasPaidLongAfterItsDate() throws Exception {
+    useAWalletWithoutABook();
     firsts.add(withIds("INV-1", "<TxId>1</TxId>").replace("<ChrgBr>", dated("2020-01-02")));
     payWithoutIds();
     String repeat = withIds("INV-1", uetr());
     assertAll("PDNG NARR", "17.05\nsalt = s", List.of(repeat));
     assertEquals(25_00, dollars());
     String remittance = "<RmtInf><Ustrd>March</Ustrd></RmtInf></CdtTrfTxInf>";
-    assertAll("ACSC NARR", "17.05\nsalt = s", List.of(repeat.replace("</CdtTrfTxInf>", remittance)));
+    assertAll("PDNG NARR", "17.05\nsalt = s", List.of(repeat.replace("</CdtTrfTxInf>", remittance)));
+    assertAll("ACSC NARR", "17.05\nsalt = s", List.of(repeat.replace("7771", "7772")));
   }
 
   private void payWithoutIds() throws Exception {
@@ -181,20 +192,93 @@ class RepeatsTest extends GatewayFixture {
     }
   }
 
-  @Test
-  void norIfAPowerCutHasLeftAHoleInTheIndex() throws Exception {
-    changeIds(uetr(), "");
-    assertAll("ACSC NARR", "17.05\noutbox = other", firsts);
-    assertAll("PDNG NARR", "17.05", repeats);
-    try (var files = Files.newDirectoryStream(folder.resolve("localnet/outbox"), "*.index")) {
-      Path index = files.iterator().next();
-      byte[] bytes = Files.readAllBytes(index);
-      int place = new String(bytes).indexOf(" 25USD ");
-      Arrays.fill(bytes, place, place + 50, (byte) 0);
-      Files.write(index, bytes);
+  /** As the gateway of 5a038357 paid them: with their ids in the memo, and no alias. */
+  private void payWithoutAliases() throws Exception {
+    for (Part transaction : parts(firsts)) {
+      Instruction it = Instruction.of(transaction);
+      Order order = client.order(alice, network.wallet("maria").address(), cents(25_00));
+      Bytes memo = new Memo("s").of(Copy.of(transaction, Optional.of(it)));
+      client.submit(order.withReference(Reference.of(it.uetr())).withMemo(memo).signedBy(alice.signer()));
     }
+  }
+
+  @Test
+  void norIfTheFirstHasNoAliasAndAPowerCutHasLeftAHoleInTheirList() throws Exception {
+    useAWalletWithoutABook();
+    gainAndLoseEachId();
+    payWithoutAliases();
+    assertAll("PDNG NARR", "17.05\nsalt = s", repeats);
+    try (var files = Files.newDirectoryStream(folder.resolve("localnet/outbox/books"), "*.gateway")) {
+      Path list = files.iterator().next();
+      byte[] bytes = Files.readAllBytes(list);
+      int place = new String(bytes).indexOf(" true ");
+      Arrays.fill(bytes, place - 32, place, (byte) '0');
+      Files.write(list, bytes);
+    }
+    assertAll("PDNG NARR", "17.05\nsalt = s", repeats);
+    assertAll("PDNG NARR", "17.05\nsalt = another\noutbox = new", repeats);
+    assertEquals(25_00L * firsts.size(), dollars());
+  }
+
+  /** It pays after this run has first read the book, and before the book is open. */
+  @Test
+  void norIfAGatewayWithoutBooksPaysTheFirstWhileThisOneStarts() throws Exception {
+    useAWalletWithoutABook();
+    gainAndLoseEachId();
+    var isFirst = new AtomicBoolean(true);
+    Wallet racing = new Wallet(alice.address(), new Signer() {
+      @Override
+      public Address publicKey() {
+        return alice.address();
+      }
+
+      @Override
+      public byte[] sign(byte[] message) {
+        boolean isPass = message[1] == 'G';
+        if (!isPass && isFirst.getAndSet(false)) {
+          assertDoesNotThrow(RepeatsTest.this::payWithoutAliases);
+        }
+        return alice.signer().sign(message);
+      }
+    });
+    Bank usual = Setup.read(folder, folder.resolve(settings("17.05\nsalt = s", "racing"))).bank(System.err);
+    try (var own = usual.client()) {
+      var payer = new Payer(own, racing, Optional.empty(), Optional.empty(), System.err);
+      var bank = new Bank(own, usual.outbox(), usual.folder(), usual.rejections(), payer, usual.bic(), usual.banks(), usual.memos(), usual.wallets());
+      assertTrue(bank.settle(new Batch(100), parts(repeats)).stream().allMatch(Status::isPending));
+    }
+    assertEquals(25_00L * firsts.size(), dollars());
+  }
+
+  @Test
+  void norIfItHasAnotherDateToo() throws Exception {
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    for (String date : List.of(dated(today.toString()), "<ChrgBr>")) {
+      String invoice = "INV-" + firsts.size();
+      firsts.add(withIds(invoice, uetr()).replace("<ChrgBr>", dated(today.minusDays(1).toString())));
+      repeats.add(withIds(invoice, "").replace("<ChrgBr>", date));
+    }
+    assertAll("ACSC NARR", "17.05", firsts);
     assertAll("PDNG NARR", "17.05", repeats);
-    assertEquals(25_00, dollars());
+  }
+
+  /** The first holder of the alias has both ids, and so is the twin of neither. */
+  @Test
+  void norIfAThirdPaymentHadTheAliasFirst() throws Exception {
+    assertAll("ACSC NARR", "17.05", List.of(withIds("WAGES", "<TxId>1</TxId>" + uetr()), withIds("WAGES", uetr())));
+    assertAll("PDNG NARR", "17.05\noutbox = new", List.of(withIds("WAGES", "<TxId>2</TxId>")));
+    assertEquals(50_00, dollars());
+  }
+
+  @Test
+  void nextMonthsRentMayHaveTheEndToEndIdThatWasTheFirstOnesKey() throws Exception {
+    Copy next = Copy.of(parts(List.of(withIds("RENT", uetr()).replace("<ChrgBr>", dated("2020-02-01")))).get(0), Optional.empty());
+    Alias alias = Alias.allOf(next.ids(), next.sum()).get(0);
+    for (String paid : List.of("2020-01-01T09:00:00Z", "2020-02-01T09:00:00Z")) {
+      var first = new Precedent("no UETR", next.ids().after(Bytes.EMPTY), true, Instant.parse(paid));
+      assertTrue(first.isTwinOf(next, alias) && first.isKeyedBy(alias));
+      assertEquals(paid.startsWith("2020-01"), first.letsPass(next, alias, false));
+    }
   }
 
   @Test
@@ -203,39 +287,51 @@ class RepeatsTest extends GatewayFixture {
     changeIds("<TxId>2</TxId>" + uetr(), "<TxId>3</TxId>");
     changeIds("<TxId>4</TxId>", "<TxId>5</TxId>");
     firsts.add(withIds("WAGES", uetr()));
-    repeats.add(withIds("WAGES", "").replace("Maria", "Marta"));
+    repeats.add(withIds("WAGES", "").replace("25.00", "50.00"));
     assertAll("ACSC NARR", "17.05", firsts);
     assertAll("ACSC NARR", "17.05", repeats);
-    assertEquals(2 * 25_00L * firsts.size(), dollars());
+    assertAll("PDNG NARR", "17.05", List.of(withIds("WAGES", "<TxId>6</TxId>").replace("Maria", "Marta")));
+    assertEquals(2 * 25_00L * firsts.size() + 25_00, dollars());
   }
 
-  /** The ledger lets a transfer claim one reference, and each of these knows only its own. */
+  /** Each has searched before the other has paid, and knows only its own key. */
   @Test
   void rivalOutboxesThatGetOtherIdsAtTheSameMomentPayOnce() throws Exception {
     changeIds(uetr(), "");
-    Runnable rival = () -> assertDoesNotThrow(() -> run("17.05\noutbox = rival", repeats));
-    assertEquals(List.of("ACSC"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", firsts));
+    Runnable rival = () -> assertDoesNotThrow(() -> assertAll("ACSC NARR", "17.05\noutbox = rival", repeats));
+    assertEquals(List.of("PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", firsts));
     assertEquals(25_00, dollars());
   }
 
+  /** The second has a UETR that its rejected copy lacks, which is the way to pay that after all. */
   @ParameterizedTest
-  @ValueSource(strings = {"", "\nsalt = another", CAROLS})
-  void norDoesARivalPayOrRejectAnyOtherFormOfWhatIsAnnounced(String settings) throws Exception {
+  @ValueSource(strings = {"", "\nsalt = another", CAROLS + KNOWS_ALICE})
+  void norDoRivalsBothPayAnyOtherTwoForms(String settings) throws Exception {
     gainAndLoseEachId();
     String late = "<AddtlDtTm><XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm></AddtlDtTm><ChrgBr>";
     repeats.set(1, repeats.get(1).replace("<ChrgBr>", late));
-    Runnable rival = () -> assertDoesNotThrow(() -> assertAll("PDNG NARR", "17.05\noutbox = rival" + settings, repeats));
+    var expected = List.of("ACSC NARR", "RJCT TM01", "ACSC NARR", "ACSC NARR", "ACSC NARR", "ACSC NARR");
+    Runnable rival = () -> assertEquals(expected, assertDoesNotThrow(() -> run("17.05\noutbox = rival" + settings, repeats)));
+    assertEquals(List.of("PDNG", "ACSC", "PDNG", "PDNG", "PDNG", "PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", firsts));
+    rival.run();
+    assertEquals(25_00L * firsts.size(), dollars());
+  }
+
+  @Test
+  void aRivalWithAnotherWalletWhoseSettingsLeaveThisOneOutPaysNothing() throws Exception {
+    gainAndLoseEachId();
+    Runnable rival = () -> assertDoesNotThrow(() -> assertAll("PDNG NARR", "17.05\noutbox = rival" + CAROLS, repeats));
     settleAfter(rival, "17.05\nprovider.quote_seconds = 55", firsts);
     rival.run();
     assertEquals(25_00L * firsts.size(), dollars());
   }
 
   @Test
-  void norDoesItCallAnInvalidCopyOfThatRejected() throws Exception {
+  void anOrderInFlightIsNotPaidOnceARivalHasCalledAnInvalidCopyRejected() throws Exception {
     var copies = List.of(transaction(""), transaction(UETR).replace("SLEV", ""), transaction("").replace("INV-42", "X"));
-    var expected = List.of("PDNG NARR", "PDNG NARR", "RJCT NARR");
-    Runnable rival = () -> assertEquals(expected, assertDoesNotThrow(() -> run("17.05\noutbox = rival", copies)));
-    assertEquals(List.of("ACSC"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", List.of(transaction(UETR))));
+    Runnable rival = () -> assertDoesNotThrow(() -> assertAll("RJCT NARR", "17.05\noutbox = rival", copies));
+    assertEquals(List.of("RJCT"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", List.of(transaction(UETR))));
+    assertEquals(List.of(), pesos().lines());
   }
 
   @Test
@@ -247,10 +343,11 @@ class RepeatsTest extends GatewayFixture {
 
   @Test
   void anOlderVetoHoldsBackARepeatThatHasOnlyItsTxIdLeft() throws Exception {
+    useAWalletWithoutABook();
     changeIds("<TxId>1</TxId>" + uetr(), "<TxId>1</TxId>");
     Instruction it = Instruction.of(parts(firsts).get(0));
     Order veto = client.order(alice, alice.address(), cents(1)).withReference(Reference.of(it.uetr()));
-    client.submit(veto.withMemo(new Veto("AM04", new Memo("s").of(it)).memo()).signedBy(alice.signer()));
+    client.submit(veto.withMemo(new Rejection("AM04", new Memo("s").of(it)).memo()).signedBy(alice.signer()));
     assertAll("PDNG NARR", "17.05\nsalt = s", repeats);
   }
 
@@ -279,7 +376,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void anAnnouncementDoesNotHoldUpTheNewUetrOfWhatWasRejected() throws Exception {
+  void aNewUetrPaysWhatWasRejectedWithoutOne() throws Exception {
     changeIds("", uetr());
     assertAll("RJCT NARR", "17.05", List.of(firsts.get(0).replace("BANKMXMM", "NOBANKXX")));
     assertAll("ACSC NARR", "17.05", repeats);
@@ -292,7 +389,8 @@ class RepeatsTest extends GatewayFixture {
     assertEquals(List.of("ACSC NARR", "RJCT NARR"), run("17.05", firsts));
     firsts.addAll(List.of(repeats.get(0), inDollars()));
     String settings = "17.05\noutbox = new\nbank.NEWBMXMM = localnet/wallets/maria.key" + CAROLS;
-    assertEquals(List.of("ACSC NARR", "RJCT NARR", "PDNG NARR", "ACSC NARR"), run(settings, firsts));
+    assertEquals(List.of("ACSC NARR", "RJCT NARR", "PDNG NARR", "PDNG NARR"), run(settings, firsts));
+    assertEquals(List.of("ACSC NARR", "RJCT NARR", "PDNG NARR", "ACSC NARR"), run(settings + KNOWS_ALICE, firsts));
     assertEquals(50_00, dollars());
   }
 
@@ -303,7 +401,14 @@ class RepeatsTest extends GatewayFixture {
     Path genesis = Files.createDirectory(folder.resolve("machine")).resolve("genesis.json");
     String settings = "17.05\ngenesis = " + Files.copy(folder.resolve("localnet/genesis.json"), genesis) + CAROLS;
     assertAll("ACSC NARR", settings + "\noutbox = told\nother_wallets = localnet/wallets/alice.key", paid);
-    run(settings + "\noutbox = untold", paid);
-    expectFailure("known-12", "<5000>", () -> assertEquals(25_00, dollars()));
+    assertAll("ACSC NARR", settings + "\noutbox = by-address\nother_wallets = " + alice.address(), paid);
+
+    Path untold = folder.resolve(settings(settings + "\noutbox = untold", "untold"));
+    Files.writeString(untold, Files.readString(untold).replaceAll("(?m)^other_wallets.*", ""));
+    var log = new ByteArrayOutputStream();
+    var out = new PrintStream(log);
+    assertEquals(Gateway.EXIT_USAGE, new Gateway(folder, out, out).run(List.of(untold.toString(), "in.xml")));
+    assertTrue(log.toString().startsWith("the setting other_wallets is missing"), log::toString);
+    assertEquals(25_00, dollars());
   }
 }

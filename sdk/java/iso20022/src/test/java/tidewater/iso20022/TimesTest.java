@@ -22,7 +22,7 @@ class TimesTest extends GatewayFixture {
   @Test
   void noDeadlineIsSignedAfterTheCutOffWhenTheLedgerIsAhead() throws Exception {
     var ahead = network.client(() -> Instant.now().plusSeconds(300));
-    var payer = new Payer(ahead, alice, Optional.empty(), System.err);
+    var payer = new Payer(ahead, alice, Optional.empty(), Optional.empty(), System.err);
     Instant cutOff = Instant.now().plusSeconds(180);
     var legs = List.of(new Leg(alice.address(), bob.address(), cents(1)));
     Order order = payer.order(legs, Reference.of(UETR), Bytes.EMPTY, cutOff);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import tidewater.Bytes;
-import tidewater.ExpectedFailure;
 import tidewater.Order;
 import tidewater.Reference;
 
@@ -38,11 +37,14 @@ class TransliterationTest extends GatewayFixture {
 
   @Test
   void alsoIfAnEarlierGatewayHasPaidIt() throws Exception {
+    useAWalletWithoutABook();
     String first = transaction(UETR).replace("MXN", "USD").replace("Maria", "Michał");
     Bytes memo = new Memo("s").of(Instruction.of(parts(List.of(first)).get(0)));
     Order order = client.order(alice, network.wallet("maria").address(), cents(25_00));
     client.submit(order.withReference(Reference.of(UETR)).withMemo(memo).signedBy(alice.signer()));
     var statuses = run("17.05\nsalt = s", List.of(first.replace("ł", "l").replaceAll("<UETR>.*</UETR>", "")));
-    ExpectedFailure.expectFailure("cashier-3", "ACSC", () -> assertEquals(List.of("PDNG NARR"), statuses));
+    assertEquals(List.of("PDNG NARR"), statuses);
+    assertEquals(List.of("PDNG NARR"), run("17.05\nsalt = s", List.of(first.replace("ł", "l"))));
+    assertEquals(25_00, dollars());
   }
 }
