@@ -60,7 +60,7 @@ public final class Localnet implements AutoCloseable {
     String hash = Json.MAPPER.readTree(run("--json", "genesis", "check", "localnet/genesis.json")).get("hash").asText();
     for (int index = 0; index < genesis.endpoints().size(); index++) {
       String validator = "localnet/validator-" + index;
-      Files.move(folder.resolve(validator + "/data"), folder.resolve("lost-" + index));
+      Files.move(folder.resolve(validator + "/data"), Files.createTempDirectory(folder, "lost").resolve("data"));
       run("signer", "give-up-mark", "--dir", "localnet/signer-" + index);
       run("accept-loss", "--config", validator + "/node.toml", "--newest-handover", hash);
     }

@@ -119,7 +119,8 @@ class PaymentsTest extends NetworkTest {
         };
     assertThrows(
         IllegalStateException.class, () -> payInvoice(7, Instant.now().plusSeconds(30), decline));
-    assertEquals(payInvoice(7).position(), client.submit(kept[0]).position());
+    assertTrue(payInvoice(7).isApplied());
+    assertEquals(Outcome.DUPLICATE_REFERENCE, client.submit(kept[0]).outcome());
     assertEquals(BOBS_BALANCE + 7, balance(bob, "USD"));
   }
 
