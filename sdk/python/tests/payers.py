@@ -19,9 +19,9 @@ ANSWERS = {0: "applied", 3: "rejected", 4: "expired", 5: "refused", 6: "unknown"
 PROVIDER = "localnet/wallets/provider.key"
 
 
-def for_each_sdk(localnet, case):
+def for_each_sdk(localnet, case, commands_wallet="alice"):
     """Runs the case for all three at once, each with a wallet and a folder of its own."""
-    names = {"command": "alice", "python": "bob", "java": "carol"}
+    names = {"command": commands_wallet, "python": "bob", "java": "carol"}
     with ThreadPoolExecutor(3) as threads:
         runs = {it: threads.submit(case, Payer(localnet, it, name)) for it, name in names.items()}
     for sdk, run in runs.items():
@@ -54,7 +54,7 @@ class Payer:
             return ended.stdout.strip() or ended.stderr
         ended = self._command(given)
         if "other contents" in ended.stderr or "needs a new reference" in ended.stderr:
-            return "contested" if "no outcome yet" in ended.stderr else "referenceinuse"
+            return "referenceinuse"
         return ANSWERS.get(ended.returncode, ended.stderr)
 
     def _command(self, given):
