@@ -501,7 +501,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-7: two spellings at once were both paid](known-7-two-spellings-at-once.md)
 - [known-8: a rolling change of keys paid twice](known-8-a-rolling-change-of-keys.md)
 - [known-9: "rejected", and then paid](known-9-rejected-and-then-paid.md)
-- [lastpay-1: gateways of two builds paid the same repeats (open)](lastpay-1-gateways-of-two-builds.md)
+- [lastpay-1: gateways of two builds paid the same repeats](lastpay-1-gateways-of-two-builds.md)
 - [ledgerrun-1: one payment was made twice if its wallet's policy went in between](ledgerrun-1-a-removed-policy-pays-twice.md)
 - [ledgerrun-2: after a restart, a height of 2 s ago was "too old"](ledgerrun-2-a-recent-height-called-too-old.md)
 - [ledgerrun-3: one key uses up a reference with a rejected hold (no bug)](ledgerrun-3-a-maker-uses-up-a-reference.md)
@@ -599,7 +599,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [rebuild-5: an ending of an undone epoch counted again after the next handover](rebuild-5-an-undone-ending-counts-again.md)
 - [rebuild-6: a clean stop allowed the wipe of an old chunk's only sound copy](rebuild-6-a-wipe-takes-the-only-sound-copy.md)
 - [cashier-4: a SQLite backup was opened under the old write-ahead log](cashier-4-a-backup-under-a-stale-log.md)
-- [cashier-3: the gateway paid `Michał` again as `Michal` (open in part)](cashier-3-a-name-in-other-letters.md)
+- [cashier-3: the gateway paid `Michał` again as `Michal`](cashier-3-a-name-in-other-letters.md)
 - [payback-5: `verify --received` passed an undone proof until it knew a later handover](payback-5-a-loss-before-any-handover.md)
 - [payback-3: a fee hid the plain payment after it (open in part)](payback-3-a-fee-hides-a-plain-payment.md)
 - [recheck-1: `pay-file` paid `2027-02` again as `Mon-01-Feb-2027`](recheck-1-a-month-as-a-number-and-a-word.md)
