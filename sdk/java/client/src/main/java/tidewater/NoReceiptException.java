@@ -56,7 +56,7 @@ public abstract sealed class NoReceiptException extends Exception {
     private static final Map<String, String> ADVICE =
         Map.of(
             "wrong_network", ": it is for another, and only that one can tell its outcome; check the genesis",
-            "upgrading", ": an outbox pays only once the members have raised the network to protocol version 7");
+            "upgrading", ": the members must first raise the protocol version. An outbox needs version 7");
 
     private final String reason;
     private final transient Receipt receipt;

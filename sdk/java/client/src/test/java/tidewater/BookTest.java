@@ -182,16 +182,24 @@ class BookTest extends NetworkTest {
     }
   }
 
+  private void fillTheLogUpTo(long position) throws Exception {
+    while (client.submit(client.order(bob, bob.address(), cents(1)).signedBy(bob.signer())).position() < position) {
+      continue;
+    }
+  }
+
   /** A quiet network uses the same positions again, so the book would open with the same entries. */
   @Test
   void earlierDebitsThatALossHasReplacedAreReadAgain() throws Exception {
     useAWalletWithoutABook();
-    acceptLoss();
+    fillTheLogUpTo(20);
     long position = payPlainly("LOST").position();
     assertTrue(outbox("kept").find(alice.address(), Reference.of("LOST")).isPresent());
     acceptLoss();
+    fillTheLogUpTo(20);
     Receipt other = payPlainly("OTHER");
-    assertEquals(other.id(), outbox("kept").submit(invoice(client, "OTHER", 1), NEVER).id(), position + " and " + other.position());
+    assertEquals(position, other.position());
+    assertEquals(other.id(), outbox("kept").submit(invoice(client, "OTHER", 1), NEVER).id());
     assertEquals(Optional.empty(), outbox("kept").find(alice.address(), Reference.of("LOST")));
   }
 

@@ -31,7 +31,7 @@ public final class Localnet implements AutoCloseable {
     this(folder, claimPorts(), options);
   }
 
-  /** One that a release has stored, with the ports in its genesis. */
+  /** One that a release has stored, with the ports in its genesis. `localnet` raises its protocol version. */
   public static Localnet ofSample(Path folder, String name, int firstPort) throws IOException, InterruptedException {
     String archive = ROOT.resolve("samples/old/" + name + ".tar.xz").toString();
     run(new ProcessBuilder("tar", "--no-same-owner", "-xf", archive, "-C", folder.toString()));
@@ -60,7 +60,7 @@ public final class Localnet implements AutoCloseable {
     String hash = Json.MAPPER.readTree(run("--json", "genesis", "check", "localnet/genesis.json")).get("hash").asText();
     for (int index = 0; index < genesis.endpoints().size(); index++) {
       String validator = "localnet/validator-" + index;
-      Files.move(folder.resolve(validator + "/data"), Files.createTempDirectory(folder, "lost").resolve("data"));
+      Files.move(folder.resolve(validator + "/data"), folder.resolve("lost-" + index));
       run("signer", "give-up-mark", "--dir", "localnet/signer-" + index);
       run("accept-loss", "--config", validator + "/node.toml", "--newest-handover", hash);
     }
@@ -136,11 +136,6 @@ public final class Localnet implements AutoCloseable {
     }
     run("governance", "submit", name, name + ".1", name + ".2", name + ".3");
     run("governance", "wait", name);
-  }
-
-  /** To the first with books. */
-  public void raiseVersion() throws IOException, InterruptedException {
-    amend("--raise-version", "7");
   }
 
   public void signal(String name, int validator) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package tidewater.iso20022;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -8,6 +9,9 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import tidewater.Address;
 import tidewater.Bytes;
 import tidewater.Order;
@@ -19,6 +23,7 @@ import tidewater.Transfer;
  * like somebody else's.
  */
 record Pairing(Path folder, Bytes network, Address wallet, Memo memos) {
+  private static final Pattern PAIR = Pattern.compile("tw1[0-9a-z]{58} [0-9a-f]{64}");
   private static final String ANOTHER_BANK =
       "this outbox was begun with another wallet or salt; put those back in the settings";
 
@@ -26,13 +31,27 @@ record Pairing(Path folder, Bytes network, Address wallet, Memo memos) {
   void check() throws IOException {
     Path note = folder.resolve(network + ".bank");
     String text = wallet + " " + memos.fingerprint();
+    if (Files.exists(note) && pairIn(note).isEmpty()) {
+      Files.deleteIfExists(note);
+    }
     if (!Files.exists(note)) {
       checkOrders();
-      keep(note, text);
+      keep(note, withChecksum(text));
     }
-    if (!Files.readString(note).strip().equals(text)) {
+    if (!pairIn(note).equals(Optional.of(text))) {
       throw new IOException(ANOTHER_BANK);
     }
+  }
+
+  /** Empty if it is damaged. Earlier releases wrote no checksum. */
+  private static Optional<String> pairIn(Path note) throws IOException {
+    String line = Files.readString(note, ISO_8859_1).strip();
+    var pair = PAIR.matcher(line);
+    return pair.lookingAt() && List.of(pair.group(), withChecksum(pair.group())).contains(line) ? Optional.of(pair.group()) : Optional.empty();
+  }
+
+  private static String withChecksum(String pair) {
+    return pair + " " + Bytes.fromText(pair).sha256();
   }
 
   private void keep(Path note, String text) throws IOException {

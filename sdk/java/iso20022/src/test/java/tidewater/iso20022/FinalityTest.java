@@ -56,11 +56,21 @@ class FinalityTest extends GatewayFixture {
   }
 
   @Test
-  void aGatewayThatMayNotSpendAloneRejectsNothing() throws Exception {
+  void aGatewayThatMayNotSpendAloneRejectsOnlyWhatItsNoteStops() throws Exception {
     var policy = new Setting.Policy(List.of(alice.address(), bob.address()), 2, List.of());
     assertTrue(client.submit(client.change(alice, "USD", policy).signedBy(alice.signer(), bob.signer())).isApplied());
     var transactions = List.of(inDollars(), inDollars().replace("BANKMXMM", "NEWBMXMM"));
-    assertEquals(List.of("PDNG NARR", "PDNG NARR"), run("17.05", transactions));
+    assertEquals(List.of("PDNG NARR", "RJCT NARR"), run("17.05", transactions));
+    Order removal = client.change(alice, "USD", new Setting.NoPolicy()).withKeys(alice.address(), alice.address(), bob.address());
+    assertTrue(client.submit(removal.signedBy(alice.signer(), bob.signer())).isApplied());
+    assertEquals(List.of("ACSC NARR", "RJCT NARR"), run("17.05" + KNOWS_MORE, transactions));
+  }
+
+  @Test
+  void aGatewayThatCanMakeNoNoteRejectsNothing() throws Exception {
+    network.run("wallet", "new", "unfunded.key");
+    var transactions = List.of(inDollars(), inDollars().replace("BANKMXMM", "NEWBMXMM"), inDollars().replace("SLEV", ""));
+    assertEquals(List.of("PDNG NARR", "PDNG NARR", "PDNG NARR"), run("17.05\nkey = unfunded.key", transactions));
   }
 
   @Test

@@ -87,6 +87,7 @@ class OnceTest extends GatewayFixture {
         var bank = new Bank(own, new Outbox(own, outbox), outbox, rejections, payer, Optional.of("BANKUS33XXX"), banks, MEMOS, wallets);
         Status status = bank.settle(transactionOf(step));
         TransferId id = status.detail().startsWith("transfer ") ? TransferId.parse(status.detail().substring("transfer ".length())) : null;
+        id = left.get() == null ? id : left.get().id();
         String word = Map.of("ACSC", "applied", "RJCT", "rejected").getOrDefault(status.code(), status.detail());
         return new Answer(status.reason().equals("AM05") ? "conflict" : word, id, status.reason().equals("AM04") ? "insufficient_funds" : null, left.get());
       }

@@ -31,7 +31,6 @@ class ReleasesTest extends GatewayFixture {
   @CsvSource({"eaedd3b, 6400", "0ee91255, 6420", "b1e7e849, 6440", "5a038357, 6460"})
   void everyFinalAnswerIsGivenAgainAlsoAfterKillsAndThenWithoutTheFolder(String release, int firstPort) throws Exception {
     network = Localnet.ofSample(folder, release + "-gateway", firstPort);
-    network.raiseVersion();
     client = network.client();
     alice = network.wallet("alice");
     bob = network.wallet("bob");
@@ -59,7 +58,7 @@ class ReleasesTest extends GatewayFixture {
   }
 
   private void mint(Wallet wallet, Amount amount) throws Exception {
-    Wallet issuer = network.wallet("issuer");
+    Wallet issuer = network.wallet(amount.currency().equals("USD") ? "issuer" : "mxn-issuer");
     assertTrue(client.submit(client.order(issuer, wallet.address(), amount).signedBy(issuer.signer())).isApplied());
   }
 
