@@ -32,6 +32,10 @@ impl Keys {
         Self { signers, unsigned: Semaphore::new(places).into(), last_failure: None.into() }.into()
     }
 
+    pub fn is_outside(&self) -> bool {
+        self.signers.iter().any(Signer::is_outside)
+    }
+
     /// One key is enough to read and to claim.
     pub fn quickest(&self) -> &Signer {
         self.signers.iter().min_by_key(|it| it.is_outside()).expect("a wallet has a key")
@@ -55,7 +59,7 @@ impl Keys {
         self: Arc<Self>,
         sign: impl FnOnce(&Self) -> Result<T, SignError> + Send + 'static,
     ) -> Result<T, Failure> {
-        if !self.signers.iter().any(Signer::is_outside) {
+        if !self.is_outside() {
             return sign(&self).map_err(|error| Failure::Signer(error.to_string()));
         }
         let signing = tokio::task::spawn_blocking(move || {

@@ -229,6 +229,10 @@ impl Payer {
         let mut unsigned = Vec::new();
         for keys in self.signing(instruction.wallet) {
             unsigned.extend(keys.unsigned.clone().acquire_owned().await);
+            // A wallet whose signer hangs must not hold the group wallet's places too.
+            if keys.is_outside() {
+                break;
+            }
         }
         let (payer, open) = (self.clone(), self.open.clone().acquire_owned().await);
         self.client.await_room().await;
