@@ -30,8 +30,7 @@ fn settled(mut call: impl FnMut() -> (u16, Value)) -> (u16, Value) {
     answer
 }
 
-/// Without the whole answer, a rejection may be told by the veto that 5a038357 has made for it.
-fn repeat(connector: &Connector, call: &Value, is_whole: bool) {
+fn repeat(connector: &Connector, call: &Value) {
     let [path, key] = ["path", "key"].map(|it| call[it].as_str().unwrap());
     let (status, answer) = settled(|| connector.order(path, key, call["body"].clone()));
     let found = settled(|| connector.call(&format!("payments?reference={key}"), None)).1;
@@ -41,7 +40,7 @@ fn repeat(connector: &Connector, call: &Value, is_whole: bool) {
         "{key}: {answer}"
     );
     assert_eq!(found["status"], call["found"]["status"], "{key}");
-    if status == 200 && (is_whole || answer["status"] == "applied") {
+    if status == 200 {
         assert_eq!((&answer, &found), (&call["answer"], &call["found"]), "{key}");
     }
 }
@@ -73,14 +72,12 @@ fn the_connector_answers_as_before(folder: &Folder, name: &str, database: &str) 
         &format!("connect --api-token {TOKEN} --listen 127.0.0.1:0 {options}"),
     );
     let connector = Connector::start(folder, &options);
-    calls.iter().for_each(|it| repeat(&connector, it, true));
-    assert!(
-        connector
-            .call("watched/unproven", None)
-            .1
-            .to_string()
-            .contains(&folder.wallet(BOB).id().to_string())
-    );
+    calls.iter().for_each(|it| repeat(&connector, it));
+    // That database has watched Bob only after his first credit.
+    if name == "postgres" {
+        let unproven = connector.call("watched/unproven", None).1;
+        assert_eq!(unproven[0]["wallet"], json!(folder.wallet(BOB).id()));
+    }
 
     // The group wallet's book has them now, also for a copy that lacks Carol and every file.
     let new = Connector::named(
@@ -95,7 +92,7 @@ fn the_connector_answers_as_before(folder: &Folder, name: &str, database: &str) 
                 let path = format!("payments?reference={}", call["key"].as_str().unwrap());
                 assert_eq!(new.call(&path, None).1["status"], call["found"]["status"], "{path}");
             }
-            false => repeat(&new, call, false),
+            false => repeat(&new, call),
         }
     }
     assert_eq!(balance(folder), before);
@@ -139,7 +136,7 @@ fn those_of_5a038357_with_its_vetoes_and_a_rejection_that_a_loss_has_undone() {
     let _localnet = all_answer_as_before(&folder, &["OLD", "NEW"]);
     for name in ["undone.db", "lost.db"] {
         let connector = Connector::named(&folder, name, &format!("--key {PROVIDER}"));
-        repeat(&connector, &calls(&folder, "undone")[0], true);
+        repeat(&connector, &calls(&folder, "undone")[0]);
         assert_eq!(connector.call("watched/unproven", None).1, json!([]));
     }
 }

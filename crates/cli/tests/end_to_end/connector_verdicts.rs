@@ -123,9 +123,11 @@ fn a_cancellation_tells_whichever_came_first() {
 fn fees_under_a_key_do_not_hide_its_payment() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let (alice, to) = (folder.wallet(ALICE), folder.wallet(BOB).id());
+    // An earlier release can pay only from a wallet that has no book yet.
+    let payer = "localnet/wallets/carol.key";
+    let (key, to) = (folder.wallet(payer), folder.wallet(BOB).id());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let (client, from) = (folder.client(), alice.id());
+        let (client, from) = (folder.client(), key.id());
         for amount in [5, 100, 6] {
             let legs = vec![Leg { from, to, currency: Currency::USD, amount }];
             let mut order =
@@ -134,9 +136,9 @@ fn fees_under_a_key_do_not_hide_its_payment() {
             if amount == 100 {
                 order.deadline = order.deadline.claiming(1);
             }
-            client.submit(alice.cosign(&order.unsigned().unwrap()).unwrap()).await.unwrap();
+            client.submit(key.cosign(&order.unsigned().unwrap()).unwrap()).await.unwrap();
         }
     });
-    let connector = Connector::start(&folder, &format!("--key {ALICE}"));
-    assert_eq!(connector.order("payments", "KEY", payment(&folder, ALICE)).1["position"], 2);
+    let connector = Connector::start(&folder, &format!("--key {payer}"));
+    assert_eq!(connector.order("payments", "KEY", payment(&folder, payer)).1["position"], 2);
 }

@@ -79,7 +79,8 @@ fn the_folders_above_a_wallets_key_and_an_outbox_are_synced() {
         }
     }
     // A rejection is all that an outbox must not lose.
-    let send = format!("send --from {ALICE} --to {BOB} --amount 9000000 --reference 1 --outbox bank/out");
+    let send =
+        format!("send --from {ALICE} --to {BOB} --amount 9000000 --reference 1 --outbox bank/out");
     assert_eq!(traced(&folder, &send).0.wait().unwrap().code(), Some(3));
     for above in ["/out/books", "/bank/out", "/bank"] {
         assert!(is_synced_after(&folder, ".told", above), "{above}");

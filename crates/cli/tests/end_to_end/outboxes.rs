@@ -28,7 +28,13 @@ fn a_reference_is_paid_once_after_its_outbox_is_restored_or_lost() {
     let folder = Folder::new();
     let _network = folder.localnet(4);
     let mut copy = std::process::Command::new("cp");
-    assert!(copy.args(["-r", "localnet/outbox", "backup"]).current_dir(folder.path("")).status().unwrap().success());
+    assert!(
+        copy.args(["-r", "localnet/outbox", "backup"])
+            .current_dir(folder.path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
     let send = format!("--json send --from {ALICE} --to {BOB} --reference INV-42 --amount");
     let paid = folder.run(&format!("{send} 1 --valid-for 50s")).json(0);
     for outbox in ["backup", "new"] {

@@ -133,7 +133,10 @@ async fn search_once(
         Ok::<_, OutboxError>(candidates)
     };
     let candidates = Box::pin(reading).await?;
-    let Some((used, _)) = candidates.iter().min_by_key(|it| !it.0.is_paid()) else {
+    // Another book may have the note of the rejection for which a veto stands.
+    let is_veto = |it: &Used| matches!(it, Used::Settled(sent, _) if Outbox::is_veto(sent));
+    let Some((used, _)) = candidates.iter().min_by_key(|it| (!it.0.is_paid(), is_veto(&it.0)))
+    else {
         return Ok((Found::Free(heads), Vec::new()));
     };
     let wallets = candidates.iter().filter(|it| it.0.id() == used.id()).map(|it| it.1.clone());
