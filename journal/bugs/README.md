@@ -501,7 +501,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-7: two spellings at once were both paid](known-7-two-spellings-at-once.md)
 - [known-8: a rolling change of keys paid twice](known-8-a-rolling-change-of-keys.md)
 - [known-9: "rejected", and then paid](known-9-rejected-and-then-paid.md)
-- [lastpay-1: gateways of two builds paid the same repeats (open)](lastpay-1-gateways-of-two-builds.md)
+- [lastpay-1: gateways of two builds paid the same repeats](lastpay-1-gateways-of-two-builds.md)
 - [ledgerrun-1: one payment was made twice if its wallet's policy went in between](ledgerrun-1-a-removed-policy-pays-twice.md)
 - [ledgerrun-2: after a restart, a height of 2 s ago was "too old"](ledgerrun-2-a-recent-height-called-too-old.md)
 - [ledgerrun-3: one key uses up a reference with a rejected hold (no bug)](ledgerrun-3-a-maker-uses-up-a-reference.md)
@@ -524,7 +524,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [members-7: `draft` and `show` pass an amendment that the validators cannot read](members-7-parameter-too-new.md)
 - [memory-1: the bound on memory left out the policies of an older network](memory-1-policies-without-a-room.md)
 - [mends-1: a member that left erased its key before any archive had the handover](mends-1-a-leaver-erases-its-key-too-soon.md)
-- [mends-2: a wiped member can call an early history a fork (open)](mends-2-a-catch-up-on-an-early-move.md)
+- [mends-2: a wiped member can call an early history a fork](mends-2-a-catch-up-on-an-early-move.md)
 - [money-1: `verify --received DAY` accepted a balance that retired keys had forged](money-1-retired-keys-and-the-day-of-receipt.md)
 - [money-2: a replaced key read later payments](money-2-a-replaced-key-reads-on.md)
 - [money-3: an issuer read any wallet's settings](money-3-an-issuer-reads-any-wallets-settings.md)
@@ -599,7 +599,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [rebuild-5: an ending of an undone epoch counted again after the next handover](rebuild-5-an-undone-ending-counts-again.md)
 - [rebuild-6: a clean stop allowed the wipe of an old chunk's only sound copy](rebuild-6-a-wipe-takes-the-only-sound-copy.md)
 - [cashier-4: a SQLite backup was opened under the old write-ahead log](cashier-4-a-backup-under-a-stale-log.md)
-- [cashier-3: the gateway paid `Michał` again as `Michal` (open in part)](cashier-3-a-name-in-other-letters.md)
+- [cashier-3: the gateway paid `Michał` again as `Michal`](cashier-3-a-name-in-other-letters.md)
 - [payback-5: `verify --received` passed an undone proof until it knew a later handover](payback-5-a-loss-before-any-handover.md)
 - [payback-3: a fee hid the plain payment after it (open in part)](payback-3-a-fee-hides-a-plain-payment.md)
 - [recheck-1: `pay-file` paid `2027-02` again as `Mon-01-Feb-2027`](recheck-1-a-month-as-a-number-and-a-word.md)
@@ -688,7 +688,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [tellers-7: on SQLite, a backup from before the upgrade stopped a running connector](tellers-7-an-old-backup-on-sqlite.md)
 - [tellers-8: the gateway paid what it had called `AM05`](tellers-8-am05-and-then-paid.md)
 - [tellers-9: an early rejection was paid while its receipt could not be had](tellers-9-no-answer-passes-for-no-rejection.md)
-- [turns-1: before version 6, an amendment can count on a member that has failed (open)](turns-1-old-declarations-before-version-6.md)
+- [turns-1: before version 6, an amendment can count on a member that has failed](turns-1-old-declarations-before-version-6.md)
 - [twice-1: a migrated database that was lost skipped the credits from before the upgrade](twice-1-a-lost-database-skips-old-credits.md)
 - [twice-1: a marker that a loss had undone was never made again](twice-1-a-marker-that-a-loss-has-undone.md)
 - [twice-2: untrue words about vetoes](twice-2-untrue-words-about-vetoes.md)
