@@ -379,7 +379,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 ## Found at b1e7e849 and since
 
 - [again-1: another wallet's `from` posted an old wallet's credits from before its watch](again-1-old-wallets-count-from-0.md)
-- [again-2: a told rejection was paid after an accepted loss (open in part)](again-2-rejections-that-were-not-filed.md)
+- [again-2: a told rejection was paid after an accepted loss](again-2-rejections-that-were-not-filed.md)
 - [again-3: a gateway rejected an invalid copy of what a rival had just paid](again-3-an-invalid-copy-late-in-a-run.md)
 - [again-4: a paid key got a veto, and was then called rejected](again-4-a-veto-beside-a-payment.md)
 - [again-6: what an older gateway had rejected was paid without its UETR](again-6-an-older-rejection-without-its-uetr.md)
@@ -601,7 +601,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [cashier-4: a SQLite backup was opened under the old write-ahead log](cashier-4-a-backup-under-a-stale-log.md)
 - [cashier-3: the gateway paid `Michał` again as `Michal`](cashier-3-a-name-in-other-letters.md)
 - [payback-5: `verify --received` passed an undone proof until it knew a later handover](payback-5-a-loss-before-any-handover.md)
-- [payback-3: a fee hid the plain payment after it (open in part)](payback-3-a-fee-hides-a-plain-payment.md)
+- [payback-3: a fee hid the plain payment after it](payback-3-a-fee-hides-a-plain-payment.md)
 - [recheck-1: `pay-file` paid `2027-02` again as `Mon-01-Feb-2027`](recheck-1-a-month-as-a-number-and-a-word.md)
 - [recheck-2: `pay-file` paid a month of two words again](recheck-2-a-month-of-two-words.md)
 - [record-1: one slow clock dated payments back into an outage](record-1-one-slow-clock-dates-payments-back.md)
@@ -675,7 +675,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [steps-2: a validator whose disk had long been full got no turn](steps-2-a-full-disk-gets-no-turn.md)
 - [tally-2: f+1 slow clocks date payments back into an outage (open)](tally-2-slow-clocks-after-an-outage.md)
 - [tally-3: after an outage of over a day, one stopped clock dates payments back (open)](tally-3-one-stopped-clock-after-a-long-outage.md)
-- [tally-4: a paid settlement's reference is called expired (open)](tally-4-a-paid-settlement-is-called-expired.md)
+- [tally-4: a paid settlement's reference is called expired](tally-4-a-paid-settlement-is-called-expired.md)
 - [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
 - [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
 - [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)

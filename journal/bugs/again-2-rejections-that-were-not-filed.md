@@ -1,4 +1,4 @@
-# again-2: a told rejection was paid after an accepted loss (open in part)
+# again-2: a told rejection was paid after an accepted loss
 
 **Found by** a test of the fixes from outside.
 
@@ -18,3 +18,6 @@ The connector's 409, its `GET` and the results of `pay-file` now say that a loss
 **Still open** if the teller cannot write to the outbox: `curl`, a bare client, another machine, an earlier release, or `submit` with another folder. `submit` and `receipt get` only warn of a folder that they cannot write, since it may be another user's.
 No outbox can mend that. After the loss, it and the ledger are the same whether the order was rejected, applied or never sent. In the last two cases the repeat must be paid.
 `test_nor_is_one_that_a_program_without_the_outbox_has_told` is marked.
+
+**Closed by [books](../the-outbox-on-books.md).** Each rejection or cancellation that is told goes into one file, and after a loss a note uses its key up again. So the answer now outlasts the folder too, which it did not before.
+A rejection that no folder has is an assumption in [the promises](../../docs/promises.md#p3-at-most-once). `each_no_that_was_told_outlasts_a_loss_and_then_its_folder` asserts both sides.

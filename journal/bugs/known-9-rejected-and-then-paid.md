@@ -18,3 +18,7 @@ Nor is a veto made by `send --out`, with a horizon, or by an issuer that has no 
 **Tests.** `test_a_rejection_outlasts_its_outbox` and `test_a_rejection_that_version_5_cannot_keep…` in `test_references.py`, through all three outboxes; the tests named `e33_…`. Vetoes have `test_in_version_6_an_outbox_has_the_ledger_keep_its_early_rejections`. The open part is `test_a_rejection_that_an_earlier_release_called_final…`, which is expected to fail.
 
 **Cost.** See the decision. The command searches a folder once for each wallet, after its payment. Without the outbox, a vetoed reference gives `insufficient_funds`, whatever the first reason was.
+
+**Closed by [books](../the-outbox-on-books.md).** Vetoes are gone. Every outbox, in all three SDKs, now carries each old rejection over with a note before its wallet pays, also from a draft, with a horizon, or for an issuer.
+What is left is a folder that is lost before that. No file and no block then holds the fact, so it is an assumption in [the promises](../../docs/promises.md#p3-at-most-once).
+`earlier_outboxes` in the command's tests repeats what the four real releases answered, with the folder and then without it.

@@ -1,4 +1,4 @@
-# payback-3: a fee hid the plain payment after it (open in part)
+# payback-3: a fee hid the plain payment after it
 
 **Found by** a tester of the fix of [repay-9](repay-9-a-rejection-hides-a-plain-payment.md).
 
@@ -14,3 +14,6 @@
 
 **Still open** for `send` and the SDKs' outboxes, which give the rejected order's receipt again. Their folder keeps one debit for each reference, in a format that three SDKs share.
 We had no time to try that change. `send_too_notices_such_a_payment_after_its_rejection` is marked.
+
+**Closed by [books](../the-outbox-on-books.md).** A plain payment is an entry, and a key's first paid entry answers for it. So the repeat gets that receipt, or a conflict if a fee came first, and never the rejection.
+The test is the scenario "a rejection does not hide a plain payment" in `sdk/once.json`, which every program runs.

@@ -28,6 +28,8 @@ pub(super) struct Request<'a> {
     outbox: &'a Outbox,
     /// With the group's signer.
     order: Order,
+    /// How many signers the caller has listed.
+    own_signers: usize,
     /// Those that claim come first.
     wallets: Vec<Arc<Wallet>>,
     /// The index of each claiming wallet's signer.
@@ -54,6 +56,7 @@ impl<'a> Request<'a> {
             return Err(TransferError::WrongNetwork.into());
         }
         let (lifetime, cut_off) = (client.lifetime_of(order).await, client.cut_off_of(order));
+        let own_signers = order.signers.len();
         let (mut order, mut claiming) = (order.clone(), payers(client, order)?);
         if let Some(group) = scope.group.filter(|it| !claiming.contains(&it.wallet)) {
             claiming.push(group.wallet);
@@ -72,6 +75,7 @@ impl<'a> Request<'a> {
         Ok(Self {
             outbox,
             order,
+            own_signers,
             wallets,
             claimants,
             lifetime,
@@ -102,7 +106,8 @@ impl<'a> Request<'a> {
         let claiming = &self.wallets[..self.claimants.len()];
         match self.outbox.pay_debts(claiming, self.patience()).await {
             Err(OutboxError::Forbidden(_)) if !self.needs_claims() => {
-                (self.wallets, self.claimants) = Default::default();
+                self.drop_claims();
+                self.wallets.clear();
                 Ok(())
             }
             result => result,
@@ -186,11 +191,14 @@ impl<'a> Request<'a> {
     }
 
     /// A validator that has not refused a transfer may hold it until the fault has healed, so a
-    /// refusal waits for its deadline. "Busy" does not: the caller must hear that at once.
+    /// refusal waits for its deadline. "Busy" does not: the caller must hear that at once. Nor does
+    /// a note that carries an answer over, which payments are waiting for.
     async fn submit(&self, sent: &Transfer) -> Result<Verified<Receipt>, SubmitError> {
         let client = &self.outbox.client;
         match client.submit_noting(sent.clone(), self.notes_ids).await {
-            Err(SubmitError::Refused(refusal)) if refusal.reason != Reason::Busy => {
+            Err(SubmitError::Refused(refusal))
+                if refusal.reason != Reason::Busy && self.heeds_folder =>
+            {
                 Box::pin(client.outlast_refusal(sent, refusal)).await
             }
             result => result,
@@ -205,9 +213,7 @@ impl<'a> Request<'a> {
             && match result.as_ref().map(|it| reason_of(it)) {
                 Ok(Some(Rejection::StaleBook)) => true,
                 // A resolver without an account has no book.
-                Ok(Some(Rejection::NoAccount)) if !self.needs_claims() => {
-                    !std::mem::take(&mut self.claimants).is_empty()
-                }
+                Ok(Some(Rejection::NoAccount)) if !self.needs_claims() => self.drop_claims(),
                 Err(SubmitError::Expired(_)) => self.cut_off.is_some(),
                 _ => false,
             }
@@ -216,6 +222,12 @@ impl<'a> Request<'a> {
     /// A hold ends only once, and a setting has a sequence number, so those are safe without.
     fn needs_claims(&self) -> bool {
         matches!(self.order.action, Action::Pay { .. } | Action::Hold { .. } | Action::Note)
+    }
+
+    /// Says whether it had any. The group's signer would be surplus without its claim.
+    fn drop_claims(&mut self) -> bool {
+        self.order.signers.truncate(self.own_signers);
+        !std::mem::take(&mut self.claimants).is_empty()
     }
 
     fn patience(&self) -> Duration {

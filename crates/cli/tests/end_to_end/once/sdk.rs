@@ -1,7 +1,8 @@
 //! The Rust SDK's outbox. Each copy is one value, which lives until it is stopped.
 
 use std::collections::HashMap;
-use std::sync::Mutex;
+use std::future::ready;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -12,6 +13,7 @@ use tidewater_protocol::{
     Action, Currency, HoldTerms, Leg, Order, Receipt, Reference, Signatory, Timestamp, Transfer,
     Verified, WalletKey,
 };
+use tokio::runtime::{Builder, Runtime};
 
 use super::scenario::NamedLeg;
 use super::{Answer, Program, Step, World, run_all};
@@ -22,18 +24,27 @@ fn the_sdk_pays_once() {
 }
 
 #[derive(Default)]
-pub struct Sdk(Mutex<HashMap<String, (Client, Outbox)>>);
+pub struct Sdk(Mutex<HashMap<String, Arc<Running>>>);
+
+/// Its tasks end with its runtime, so a copy that is stopped writes no file.
+struct Running {
+    client: Client,
+    outbox: Outbox,
+    runtime: Runtime,
+}
 
 impl Sdk {
     /// The step's copy, with the keys that are to sign.
-    fn open(&self, world: &World, step: &Step) -> (Client, Outbox, Vec<(Signatory, WalletKey)>) {
-        let _runtime = world.runtime.enter();
+    fn open(&self, world: &World, step: &Step) -> (Arc<Running>, Vec<(Signatory, WalletKey)>) {
         let start = || {
-            let client = world.folder.client();
-            (client.clone(), Outbox::new(client, world.files_of(&step.outbox)))
+            let runtime =
+                Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+            let client = runtime.block_on(async { world.folder.client() });
+            let outbox = Outbox::new(client.clone(), world.files_of(&step.outbox));
+            Arc::new(Running { client, outbox, runtime })
         };
-        let (client, outbox) =
-            self.0.lock().unwrap().entry(step.outbox.clone()).or_insert_with(start).clone();
+        let copy = self.0.lock().unwrap().entry(step.outbox.clone()).or_insert_with(start).clone();
+        let client = &copy.client;
         let mut names = Vec::from_iter(step.legs.iter().map(|leg| (&*leg.from, &*leg.from)));
         if step.legs.is_empty() {
             names = step.key_names().into_iter().map(|key| (step.giver(), key)).collect();
@@ -43,37 +54,34 @@ impl Sdk {
         let key = |(wallet, key)| {
             (Signatory { wallet: world.wallet(wallet), key: world.wallet(key) }, world.key(key))
         };
-        (client, outbox, names.into_iter().map(key).collect())
+        (copy, names.into_iter().map(key).collect())
     }
 }
 
 impl Program for Sdk {
     fn run(&self, world: &World, step: &Step) -> Answer {
-        let (client, outbox, keys) = self.open(world, step);
+        let (copy, keys) = self.open(world, step);
+        let Running { client, outbox, runtime } = &*copy;
         let signers = Vec::from_iter(keys.iter().map(|it| it.0));
-        let sign =
-            move |draft: &Transfer| std::future::ready(Ok::<_, OutboxError>(sign(draft, &keys)));
-        // Each call must be able to move to another thread.
-        let call = if step.verb == "cancel" {
-            let key = Reference::from_text(&step.key).unwrap();
-            async move { of_cancel(outbox.cancel(signers[0], key, &Scope::default(), sign).await) }
-                .boxed()
-        } else {
-            let order = world.runtime.block_on(order(world, &client, step, signers));
-            async move { outbox.submit(&order, sign).await.map_or_else(of_error, |it| of_result(it.1)) }.boxed()
-        };
-        world.runtime.block_on(call)
+        let sign = move |draft: &Transfer| ready(Ok::<_, OutboxError>(sign(draft, &keys)));
+        // Boxing them shows that the calls can move to another thread.
+        if step.verb == "cancel" {
+            let (key, scope) = (Reference::from_text(&step.key).unwrap(), Scope::default());
+            return of_cancel(
+                runtime.block_on(outbox.cancel(signers[0], key, &scope, sign).boxed()),
+            );
+        }
+        let order = runtime.block_on(order(world, client, step, signers));
+        let answer = runtime.block_on(outbox.submit(&order, sign).boxed());
+        answer.map_or_else(of_error, |it| of_result(it.1))
     }
 
     fn kill(&self, world: &World, step: &Step) -> Transfer {
-        let (client, outbox, keys) = self.open(world, step);
-        let order = world.runtime.block_on(order(
-            world,
-            &client,
-            step,
-            keys.iter().map(|it| it.0).collect(),
-        ));
-        sign(&world.runtime.block_on(outbox.store(&order)).unwrap().into_transfer(), &keys)
+        let (copy, keys) = self.open(world, step);
+        let Running { client, outbox, runtime } = &*copy;
+        let signers = keys.iter().map(|it| it.0).collect();
+        let order = runtime.block_on(order(world, client, step, signers));
+        sign(&runtime.block_on(outbox.store(&order)).unwrap().into_transfer(), &keys)
     }
 
     fn stop(&self, outbox: &str) {
