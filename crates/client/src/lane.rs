@@ -64,7 +64,9 @@ async fn send(group: Vec<Call>) {
     drop((submitter, client));
     while let Some(ended) = completions.next().await {
         for completion in ended {
-            _ = endings[completion.tag as usize].take().map(|it| it.send(completion.result));
+            if let Some(ending) = endings[completion.tag as usize].take() {
+                _ = ending.send(completion.result);
+            }
         }
     }
 }

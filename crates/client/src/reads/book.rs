@@ -85,7 +85,7 @@ impl Client {
         from: u64,
         enough: u64,
     ) -> Result<(Vec<BookEntry>, BookCursor), ReadError> {
-        self.from_anyone(|validator, verified| async move {
+        self.ask_anyone(|validator, verified| async move {
             let (mut entries, mut cursor) = (Vec::new(), start);
             while cursor.end > from && start.end - cursor.end < enough {
                 let BookCursor { wallet, head, end, origin } = cursor;
@@ -118,7 +118,7 @@ impl Client {
         wallet: WalletId,
         positions: &[Position],
     ) -> Result<Vec<LogRecord>, ReadError> {
-        self.from_anyone(|validator, verified| async move {
+        self.ask_anyone(|validator, verified| async move {
             let mut records = Vec::new();
             while records.len() < positions.len() {
                 let rest = &positions[records.len()..];
@@ -140,7 +140,7 @@ impl Client {
         count: u64,
     ) -> Result<Vec<EarlierDebit>, ReadError> {
         let positions = &positions;
-        self.from_anyone(|validator, verified| async move {
+        self.ask_anyone(|validator, verified| async move {
             let (mut entries, mut left, mut cursor) = (Vec::new(), count, Some(*positions.end()));
             while left > 0 {
                 expect(cursor.is_some(), "a debit was left out")?;
@@ -172,7 +172,7 @@ impl Client {
     }
 
     /// A long read, which counts what it has verified.
-    async fn from_anyone<T, Reading>(
+    async fn ask_anyone<T, Reading>(
         &self,
         read: impl Fn(Arc<Validator>, Arc<AtomicU32>) -> Reading,
     ) -> Result<T, ReadError>
