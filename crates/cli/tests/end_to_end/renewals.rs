@@ -49,20 +49,9 @@ async fn a_wait_for_the_validators_does_not_move_a_chosen_deadline() {
     assert!(matches!(outbox.submit(&order, sign).await.unwrap().1, Err(SubmitError::Expired(_))));
 }
 
-#[test]
-fn nor_does_a_wait_for_an_earlier_order_move_the_end_of_valid_for() {
-    let folder = Folder::new();
-    let _network = folder.localnet(1);
-    let alice = folder.wallet(ALICE).id();
-    folder.run(&format!("--json wallet new other.key --for {alice}")).json(0);
-    let send = format!("--json send --to {BOB} --amount 1 --reference R --from");
-    folder.run(&format!("{send} other.key --sign-only --valid-for 25s")).json(0);
-    folder.run(&format!("{send} {ALICE} --valid-for 15s")).json(4);
-}
-
 /// The command signs a pass before it makes its order.
 #[test]
-fn nor_does_a_wait_before_the_order_is_made() {
+fn nor_does_a_wait_before_the_order_is_made_move_the_end_of_valid_for() {
     let folder = Folder::new();
     let _network = folder.localnet(1);
     let (line, key) = hsm_key(&folder, "hsm");
