@@ -379,7 +379,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 ## Found at b1e7e849 and since
 
 - [again-1: another wallet's `from` posted an old wallet's credits from before its watch](again-1-old-wallets-count-from-0.md)
-- [again-2: a told rejection was paid after an accepted loss (open in part)](again-2-rejections-that-were-not-filed.md)
+- [again-2: a told rejection was paid after an accepted loss](again-2-rejections-that-were-not-filed.md)
 - [again-3: a gateway rejected an invalid copy of what a rival had just paid](again-3-an-invalid-copy-late-in-a-run.md)
 - [again-4: a paid key got a veto, and was then called rejected](again-4-a-veto-beside-a-payment.md)
 - [again-6: what an older gateway had rejected was paid without its UETR](again-6-an-older-rejection-without-its-uetr.md)
@@ -404,7 +404,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [cashier-1: an open quote made `pay-file` pay one row's sum to the next row's payee](cashier-1-an-open-quote-joins-two-rows.md)
 - [cashier-2: `pay-file` paid 4,712.00 for `Rechnung 4711; 4712;950,00`](cashier-2-a-semicolon-in-a-text.md)
 - [cashier-5: Python's outbox repeats old refusals (open)](cashier-5-old-refusals-in-python.md)
-- [cashier-6: `pay-file` pays a settled hold's respelled reference (open)](cashier-6-a-respelled-hold.md)
+- [cashier-6: `pay-file` paid a settled hold's respelled reference](cashier-6-a-respelled-hold.md)
 - [connect-1: a date in another order was paid twice](connect-1-a-date-in-another-order.md)
 - [connect-2: during a restore, webhooks and readers jumped over the backup's movements](connect-2-restore-skips-movements.md)
 - [connect-3: 1.00 was paid for 1,250.00](connect-3-a-split-amount.md)
@@ -501,7 +501,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-7: two spellings at once were both paid](known-7-two-spellings-at-once.md)
 - [known-8: a rolling change of keys paid twice](known-8-a-rolling-change-of-keys.md)
 - [known-9: "rejected", and then paid](known-9-rejected-and-then-paid.md)
-- [lastpay-1: gateways of two builds paid the same repeats (open)](lastpay-1-gateways-of-two-builds.md)
+- [lastpay-1: gateways of two builds paid the same repeats](lastpay-1-gateways-of-two-builds.md)
 - [ledgerrun-1: one payment was made twice if its wallet's policy went in between](ledgerrun-1-a-removed-policy-pays-twice.md)
 - [ledgerrun-2: after a restart, a height of 2 s ago was "too old"](ledgerrun-2-a-recent-height-called-too-old.md)
 - [ledgerrun-3: one key uses up a reference with a rejected hold (no bug)](ledgerrun-3-a-maker-uses-up-a-reference.md)
@@ -548,7 +548,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outside-2: one hung call of an outside signer stopped its wallet](outside-2-a-hung-signer.md)
 - [outside-3: the connector ignored demands for TLS, and logged a passphrase](outside-3-tls-settings-ignored.md)
 - [payback-1: an open quote joined two cells of one row](payback-1-an-open-quote-within-a-row.md)
-- [payback-2: `pay-file` pays 250.00 for `Rest of US$1,250.00,950.00` (open)](payback-2-a-sum-with-a-prefix.md)
+- [payback-2: `pay-file` paid 250.00 for `Rest of US$1,250.00,950.00`](payback-2-a-sum-with-a-prefix.md)
+- [payback-4: an old connector that ran on after the migration left a false "rejected"](payback-4-an-old-connector-runs-on.md)
 - [payers-1: a plain transfer still paid twice after a policy's removal](payers-1-a-plain-transfer-passes-the-guard.md)
 - [payers-2, reads-2: version 6 of 922273b3 differs from today's (left so)](payers-2-version-6-is-not-final.md)
 - [payers-3: `pay-file` paid 2,027.00 for `"950,00"`](payers-3-a-decimal-comma-after-a-split.md)
@@ -598,9 +599,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [rebuild-5: an ending of an undone epoch counted again after the next handover](rebuild-5-an-undone-ending-counts-again.md)
 - [rebuild-6: a clean stop allowed the wipe of an old chunk's only sound copy](rebuild-6-a-wipe-takes-the-only-sound-copy.md)
 - [cashier-4: a SQLite backup was opened under the old write-ahead log](cashier-4-a-backup-under-a-stale-log.md)
-- [cashier-3: the gateway paid `Michał` again as `Michal` (open in part)](cashier-3-a-name-in-other-letters.md)
+- [cashier-3: the gateway paid `Michał` again as `Michal`](cashier-3-a-name-in-other-letters.md)
 - [payback-5: `verify --received` passed an undone proof until it knew a later handover](payback-5-a-loss-before-any-handover.md)
-- [payback-3: a fee hid the plain payment after it (open in part)](payback-3-a-fee-hides-a-plain-payment.md)
+- [payback-3: a fee hid the plain payment after it](payback-3-a-fee-hides-a-plain-payment.md)
 - [recheck-1: `pay-file` paid `2027-02` again as `Mon-01-Feb-2027`](recheck-1-a-month-as-a-number-and-a-word.md)
 - [recheck-2: `pay-file` paid a month of two words again](recheck-2-a-month-of-two-words.md)
 - [record-1: one slow clock dated payments back into an outage](record-1-one-slow-clock-dates-payments-back.md)
@@ -618,7 +619,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [recovery-8: a conversion that was killed at once failed the audit of sound files](recovery-8-a-killed-conversion-fails-the-audit.md)
 - [recovery-9: a history that b1e7e849 had upgraded was called a fork](recovery-9-an-early-move-and-two-releases.md)
 - [relapse-1: a restored member without peers gives undone receipts (open)](relapse-1-an-old-backup-without-peers.md)
-- [repay-4: one failed signer stops all of a connector's wallets (open)](repay-4-one-signer-stops-all-wallets.md)
+- [repay-4: one failed signer stopped all of a connector's wallets](repay-4-one-signer-stops-all-wallets.md)
 - [repay-9: a rejection hid a payment that no outbox had made](repay-9-a-rejection-hides-a-plain-payment.md)
 - [rescue-1: blocks that were held in full went with their incomplete commit](rescue-1-held-blocks-go-with-their-commit.md)
 - [rescue-2: a restore to an earlier epoch brought a lost handover back](rescue-2-a-restore-to-an-earlier-epoch.md)
@@ -674,7 +675,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [steps-2: a validator whose disk had long been full got no turn](steps-2-a-full-disk-gets-no-turn.md)
 - [tally-2: f+1 slow clocks date payments back into an outage (open)](tally-2-slow-clocks-after-an-outage.md)
 - [tally-3: after an outage of over a day, one stopped clock dates payments back (open)](tally-3-one-stopped-clock-after-a-long-outage.md)
-- [tally-4: a paid settlement's reference is called expired (open)](tally-4-a-paid-settlement-is-called-expired.md)
+- [tally-4: a paid settlement's reference is called expired](tally-4-a-paid-settlement-is-called-expired.md)
 - [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
 - [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
 - [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)

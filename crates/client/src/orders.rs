@@ -26,6 +26,11 @@ impl Client {
         }
     }
 
+    /// A note, which uses up a key and pays nothing. Give it to an [`Outbox`](crate::Outbox), which adds its claim.
+    pub async fn note(&self, signer: Signatory, key: Reference, memo: Vec<u8>) -> Order {
+        Order { reference: key, memo, ..self.order_for(vec![signer], Action::Note).await }
+    }
+
     pub(crate) async fn deadline(&self) -> Timestamp {
         // In this order, since asking for the time may bring news of a lower limit (G14).
         let now = self.now().await;
@@ -123,6 +128,13 @@ pub fn with_keys(
     }
     order.signers = signers;
     order
+}
+
+/// The order under the reference that this text gives, or `None` if [that refuses it](Reference::from_text).
+/// A text that the reference's 16 bytes cannot show travels with it, and every member can read it.
+pub fn with_reference(order: Order, text: &str) -> Option<Order> {
+    let reference = Reference::from_text(text)?;
+    Some(Order { reference, text: Reference::text_to_carry(text).into(), ..order })
 }
 
 /// The order with zeros in place of its signatures, as a plain transfer where that will do.
