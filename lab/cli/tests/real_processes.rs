@@ -175,6 +175,21 @@ fn payments_in_two_currencies_stay_whole_through_a_power_loss() {
     assert_eq!((report.acked, report.rejected), (report.offered, 0), "{report}");
 }
 
+/// Two claims in a hundred repeat an earlier one. The checker fails the run if any of those is paid.
+#[test]
+fn a_key_is_paid_once_through_a_power_loss() {
+    let lab = Lab::new();
+    lab.write("faults.toml", "[[fault]]\nkind = 'power-loss'\nwho = 'all'\nat_s = 2\nfor_s = 1");
+    let load = "--rate 400 --seconds 6 --wallets 500 --books 0.8 --multi-leg 0.2";
+    let report = lab.bench(&format!("--validators 4 {load} --faults faults.toml"));
+    assert_eq!(
+        (report.faults[0].took_effect, report.acked),
+        (Some(true), report.offered),
+        "{report}"
+    );
+    assert!((10..100).contains(&report.rejected), "{report}");
+}
+
 #[test]
 fn acks_survive_when_every_validator_is_wiped_in_turn() {
     let report = assert_survives(12, &["wipe-in-turn all 2"]);

@@ -153,6 +153,7 @@ async fn question(
                 record.settings.extend(answers.settings);
                 record.supplies.extend(answers.supplies);
                 record.balances.extend(answers.balances);
+                record.books.extend(answers.books);
                 answering.push(witness);
             }
             Err(error) => summary.violations.extend(unreadable(&witness, &error)),

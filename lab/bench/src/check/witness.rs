@@ -12,6 +12,7 @@ use tidewater_client::{
     BalanceQuery, Client, LogQuery, LogRecord, Network, NodeStatus, ReadError, Validator,
 };
 use tidewater_protocol::{Currency, Height, Position, Supply};
+use tidewater_rpc::BookQuery;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -31,6 +32,8 @@ const QUESTIONS_AT_ONCE: usize = 16;
 
 /// Balances are read for the senders and payees of this many entries, which favours busy wallets.
 const BALANCE_ENTRIES: u64 = 32;
+/// And the heads of books, for this many of their claims.
+const BOOKS: usize = 8;
 
 #[derive(Clone)]
 pub(super) struct Witness {
@@ -83,6 +86,11 @@ impl Witness {
         let balance = async |query| self.persist(|| self.validator.balance(query)).await;
         let entries = self.page(length.saturating_sub(BALANCE_ENTRIES), length).await?;
         let legs = entries.iter().flat_map(|entry| entry.transfer.legs());
+        for (wallet, _) in entries.iter().flat_map(|entry| entry.transfer.claims()).take(BOOKS) {
+            let query = BookQuery { wallet, height: None, signed: false };
+            let answer = self.persist(|| self.validator.book(query)).await?;
+            record.books.push((self.index, answer.status));
+        }
         let queries = Vec::from_iter(legs.flat_map(|leg| {
             [leg.from, leg.to].map(|wallet| BalanceQuery::latest(wallet, leg.currency))
         }));

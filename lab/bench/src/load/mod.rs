@@ -7,6 +7,7 @@
 //!
 //! The loop is open: no answer, however late, delays another transfer's intended time.
 
+mod books;
 mod client;
 mod sign;
 mod source;
@@ -25,6 +26,7 @@ use tidewater_checker::Submission;
 use tidewater_protocol::Timestamp;
 use tidewater_scenario::{FaultPlan, Trace, Workload};
 
+use self::books::Heads;
 use self::client::Clients;
 use self::sign::{Signers, Terms};
 use self::source::Fed;
@@ -98,6 +100,9 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
     let keyring = Keyring::derive(layout.seed, layout.wallets);
     let genesis = network::genesis(layout)?;
     let clients = Clients::connect(layout, &genesis, &homes)?;
+    let reader =
+        network::client(layout, network::beside(layout, homes.first().copied().unwrap_or(0)))?;
+    let heads = Arc::new(Heads::open(reader, &keyring, &workload.claiming_wallets(), shard).await?);
 
     let start_us = load.start_us.unwrap_or_else(|| clock::now_us() + 1_500_000);
     ensure!(
@@ -115,6 +120,7 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
         network: genesis.network(),
         start,
         lifetime: load.lifetime,
+        heads: heads.clone(),
     };
     let (queues, endings) = clients.run(start, &tally);
     let source = tokio::task::spawn_blocking(move || {
@@ -128,6 +134,7 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
     let (endings, (), ()) = tokio::select! {
         outcome = work => outcome?,
         Err(failure) = readers => return Err(failure),
+        never = heads.keep_fresh() => match never {},
         never = show_progress(&tally, start_us, workload.seconds) => match never {},
     };
     let Fed { offered, rows } = source.await??;

@@ -1,16 +1,18 @@
 //! Turns payments into signed transfers, ahead of the time at which they are to be sent.
 
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_protocol::{
-    Action, Currency, Leg, NetworkId, Order, Reference, Signatory, Timestamp, Transfer,
+    Action, BookClaim, Currency, Leg, NetworkId, Order, Reference, Signatory, Timestamp, Transfer,
     TransferOrder, WalletId,
 };
-use tidewater_scenario::Payment;
+use tidewater_scenario::{Claimed, Payment};
 
+use super::books::Heads;
 use crate::aged::Aged;
 use crate::keys::{Keyring, Nonces};
 
@@ -26,6 +28,7 @@ pub(super) struct Terms {
     pub start: Timestamp,
     /// From a transfer's intended send time to its deadline.
     pub lifetime: Duration,
+    pub heads: Arc<Heads>,
 }
 
 impl Terms {
@@ -37,6 +40,7 @@ impl Terms {
 pub(super) struct Signers {
     terms: Terms,
     threads: Vec<Signer>,
+    claimed: Claimed<BookClaim>,
 }
 
 struct Signer {
@@ -50,12 +54,22 @@ impl Signers {
             let mut random = ChaCha8Rng::from_rng(&mut rand::rng());
             Signer { nonces: Nonces::new(random.random()), random }
         };
-        Self { terms, threads: (0..MOST_THREADS).map(signer).collect() }
+        Self {
+            terms,
+            threads: (0..MOST_THREADS).map(signer).collect(),
+            claimed: Claimed::default(),
+        }
     }
 
     /// One transfer for each payment, in order.
     pub fn sign(&mut self, payments: &[Payment]) -> Vec<Transfer> {
         let terms = &self.terms;
+        let claim = |payment: &Payment| {
+            let head = || terms.heads.of(payment.from);
+            let new = || BookClaim { signer: 0, head: head(), key: Reference(rand::random()) };
+            Some(self.claimed.terms(payment.from, payment.claim?, new))
+        };
+        let payments = &Vec::from_iter(payments.iter().zip(payments.iter().map(claim)));
         let threads = payments.len().div_ceil(PAYMENTS_PER_THREAD).min(MOST_THREADS);
         if threads <= 1 {
             return self.threads[0].sign_all(terms, payments);
@@ -74,17 +88,22 @@ impl Signers {
 }
 
 impl Signer {
-    fn sign_all(&mut self, terms: &Terms, payments: &[Payment]) -> Vec<Transfer> {
+    fn sign_all(
+        &mut self,
+        terms: &Terms,
+        payments: &[(&Payment, Option<BookClaim>)],
+    ) -> Vec<Transfer> {
         // The keys are looked up first, so that the waits for memory overlap.
-        let parties =
-            Vec::from_iter(payments.iter().map(|it| [it.from, it.to].map(|it| terms.wallet(it))));
-        payments.iter().zip(parties).map(|(one, parties)| self.sign(terms, one, parties)).collect()
+        let parties = Vec::from_iter(
+            payments.iter().map(|(it, _)| [it.from, it.to].map(|it| terms.wallet(it))),
+        );
+        payments.iter().zip(parties).map(|(&one, parties)| self.sign(terms, one, parties)).collect()
     }
 
     fn sign(
         &mut self,
         terms: &Terms,
-        payment: &Payment,
+        (payment, claim): (&Payment, Option<BookClaim>),
         [sender, payee]: [WalletId; 2],
     ) -> Transfer {
         let mut memo = vec![0; payment.memo_bytes.into()];
@@ -94,14 +113,18 @@ impl Signer {
             payee: terms.aged.payee(&mut self.random).unwrap_or(payee),
             currency: Currency::USD,
             amount: payment.amount,
-            reference: Reference(self.random.random()),
+            reference: claim.map_or_else(|| Reference(self.random.random()), |it| it.key),
             deadline: terms.start + Duration::from_micros(payment.at_us) + terms.lifetime,
             memo,
         };
         if let Some(provider) = payment.provider {
-            return self.sign_exchange(terms, payment, provider, order);
+            return self.sign_exchange(terms, payment, provider, order, claim);
         }
-        let bytes = order.signed_bytes(sender).expect("scenarios bound the memo");
+        let bytes = match claim {
+            Some(claim) => order.claiming_bytes(sender, claim.head, &[]),
+            None => order.signed_bytes(sender),
+        };
+        let bytes = bytes.expect("scenarios bound the memo");
         let signature = terms.keyring.sign(payment.from, &bytes, &mut self.nonces);
         Transfer::assemble(bytes, &signature).expect("an order and a signature make a transfer")
     }
@@ -113,6 +136,7 @@ impl Signer {
         payment: &Payment,
         provider: u32,
         plain: TransferOrder,
+        claim: Option<BookClaim>,
     ) -> Transfer {
         let TransferOrder { network, payee, currency, amount, reference, deadline, memo } = plain;
         let (sender, middle) = (terms.wallet(payment.from), terms.wallet(provider));
@@ -130,7 +154,7 @@ impl Signer {
             signers,
             action: Action::Pay { legs },
             memo,
-            claims: Vec::new(),
+            claims: Vec::from_iter(claim),
             text: Vec::new(),
         };
         let unsigned = order.unsigned().expect("scenarios bound the memo");

@@ -19,6 +19,8 @@ const WINDOW_TRANSFERS: usize = 50_000;
 const AHEAD: Duration = Duration::from_secs(2);
 /// Until the load starts, the host has CPU to spare. This many take about 700 MB.
 const MOST_SIGNED_BEFORE_START: usize = 1_000_000;
+/// But no claim that is due later than this, or its head would be stale by its deadline.
+const LATEST_CLAIM_BEFORE_START_US: u64 = 20_000_000;
 
 type Payments = Box<dyn Iterator<Item = Result<Payment, tidewater_scenario::Error>> + Send>;
 
@@ -62,8 +64,10 @@ pub(super) fn feed(
     let is_ours =
         |row: &Result<Payment, _>| !matches!(row, Ok(it) if !queues.contains_key(&it.home));
     let mut payments = payments.inspect(|_| rows += 1).filter(is_ours).peekable();
+    let mut has_claims = false;
     while let Some(first) = payments.next().transpose()? {
-        if offered >= MOST_SIGNED_BEFORE_START || clock::now_us() >= start.0 {
+        let is_too_early = has_claims && first.at_us > LATEST_CLAIM_BEFORE_START_US;
+        if offered >= MOST_SIGNED_BEFORE_START || is_too_early || clock::now_us() >= start.0 {
             std::thread::sleep(clock::until((start - AHEAD).0 + first.at_us));
         }
         // A generator that has fallen behind catches up in larger windows, which cost less.
@@ -73,6 +77,7 @@ pub(super) fn feed(
         let rest = std::iter::from_fn(|| payments.next_if(is_in_window)).take(WINDOW_TRANSFERS);
         let window: Vec<Payment> = std::iter::once(first).chain(rest.flatten()).collect();
         offered += window.len();
+        has_claims |= window.iter().any(|it| it.claim.is_some());
 
         let mut volleys = BTreeMap::<(u64, u16), Volley>::new();
         for (transfer, payment) in signers.sign(&window).into_iter().zip(window) {
