@@ -348,7 +348,7 @@ fn b5_an_amendment_that_shortens_the_window_ends_no_key_before_an_earlier_head()
     it.all_ready();
     assert_eq!(it.epoch(), 1);
     it.books.ledger = restore(&it.books.snapshot(|_| {}));
-    it.alice_pays(head, 2).unwrap();
+    [2, 11, 12, 13].into_iter().for_each(|byte| it.alice_pays(head, byte).unwrap());
     it.wait(replaced_ms + WINDOW_MS - 1 - it.now_ms);
     assert_eq!(
         [it.alice_pays(head, 2), it.alice_pays(head, 2)],
