@@ -96,6 +96,8 @@ pub struct History {
     failures: Mutex<BTreeSet<(FileId, Place)>>,
     /// The chunks that readers have used, perhaps from memory alone.
     used: Mutex<BTreeSet<FileId>>,
+    /// Held by the reader who gathers several coded chunks at once.
+    pub(crate) gathering: Mutex<()>,
     /// The files of a checkpoint that is on its way to the archive.
     pub(crate) archiving: Mutex<Vec<FileId>>,
 }
@@ -118,6 +120,7 @@ impl History {
             movements,
             failures,
             used: Mutex::default(),
+            gathering: Mutex::default(),
             archiving,
         }
     }

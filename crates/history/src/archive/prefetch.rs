@@ -13,10 +13,11 @@ use bytes::Bytes;
 use itertools::Itertools;
 use lru::LruCache;
 use parking_lot::Mutex;
+use tidewater_protocol::Position;
 use tidewater_storage::disk::{Caching, Objects};
 
 use super::{Archive, file_name};
-use crate::{Chunk, Error, FileId, History, PAGE_BYTES, Pages, Remote, Source};
+use crate::{Chunk, Error, FileId, History, PAGE_BYTES, Pages, Remote, Source, at_once};
 
 /// 32 MiB, which is enough for all wide rehearsals.
 const HELD_PAGES: NonZeroUsize = NonZeroUsize::new(8_192).unwrap();
@@ -27,6 +28,10 @@ const ROUND_PAGES: usize = 1_024;
 const MOST_ROUNDS: usize = 10;
 /// A longer read goes by itself. This is a group of 32 transfers of four times the usual size.
 const MOST_READ_BYTES: u64 = 64 << 10;
+
+/// So many coded chunks are read at once, by one reader at a time. Their pages lie with different
+/// members, and all of them stay open.
+const GATHERED_AT_ONCE: usize = 16;
 
 /// An object's name, and a page's number.
 type Page = (Arc<str>, u64);
@@ -177,6 +182,27 @@ impl Archive {
 }
 
 impl History {
+    /// Fetches what `read` will need at the first few `positions`, and says at how many. Those are
+    /// all coded, or none is. It is 0 while too many others do that.
+    pub fn fetch_together(
+        &self,
+        positions: &[Position],
+        read: impl Fn(&Chunk, Position) -> Result<(), Error> + Sync,
+    ) -> usize {
+        let place = |&it| Some((FileId::chunk(&self.table().by_position(it).ok()??), it));
+        let mut items = Vec::from_iter(positions.iter().map_while(place));
+        let is_spare = items.first().is_some_and(|(id, _)| self.is_spare(*id));
+        items.truncate(items.iter().take_while(|(id, _)| self.is_spare(*id) == is_spare).count());
+        if !is_spare {
+            let has_fetched = self.prefetch(items.iter().copied(), |chunk, &it| read(chunk, it));
+            return if has_fetched { items.len() } else { 0 };
+        }
+        let Some(_turn) = self.gathering.try_lock() else { return 0 };
+        items.truncate(GATHERED_AT_ONCE);
+        _ = at_once(&items, |&(id, it)| self.read(id, Caching::Allowed, |chunk| read(chunk, it)));
+        items.len()
+    }
+
     /// Fetches what `read` will need of the archive, for all items in the round trips of one. It does
     /// nothing, and says so, while too many others do that.
     pub fn prefetch<T>(

@@ -182,7 +182,7 @@ impl Signposts {
         account: u64,
         position: Position,
         count: usize,
-        read: impl Fn(&Chunk, Position) -> Result<(), Error>,
+        read: impl Fn(&Chunk, Position) -> Result<(), Error> + Sync,
     ) -> Position {
         let (history, count) = (&self.history, count.min(MOST_AHEAD));
         let Ok(Some(cut)) = history.table().by_position(position) else { return position };
@@ -195,10 +195,11 @@ impl Signposts {
         drop(made);
         let found = self.find(lists, account, Position(0)..=position, (true, count));
         let Some((found, (_, oldest))) = found else { return cut.first_position };
-        let place = |&it| Some((FileId::chunk(&history.table().by_position(it).ok()??), it));
-        let has_fetched =
-            history.prefetch(found.iter().filter_map(place), |chunk, &it| read(chunk, it));
-        if has_fetched { found.get(count - 1).copied().unwrap_or(oldest.start) } else { position }
+        match history.fetch_together(&found, read) {
+            fetched if fetched == found.len() && fetched < count => oldest.start,
+            0 => position,
+            fetched => found[fetched - 1],
+        }
     }
 
     /// Looks in all of `lists` at once, or in the first while too many others do so. It also gives

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use tidewater_history::{FileId, Signposts};
+use tidewater_history::{Chunk, Signposts};
 use tidewater_ledger::{BookEntries, BookNumber, BookPage};
 use tidewater_protocol::{BookEntry, BookStatus, Head, Height, Position, WalletId};
 
@@ -190,7 +190,9 @@ impl Reader {
         let mut read_on = |page: &mut Vec<E>| {
             let left = &positions[page.len()..];
             if fetched <= page.len() {
-                fetched = page.len() + self.fetch_ahead(left);
+                let ahead = &left[..left.len().min(RECORDS_AHEAD)];
+                fetched =
+                    page.len() + self.history().fetch_together(ahead, Chunk::rehearse_receipt);
             }
             let is_near = |pair: &&[Position]| pair[1].0.wrapping_sub(pair[0].0) <= NEAR_POSITIONS;
             let near = left.windows(2).take_while(|it| it[0] <= it[1] && is_near(it)).count();
@@ -215,13 +217,5 @@ impl Reader {
             }
         }
         Ok(page)
-    }
-
-    /// Fetches the first few records together, if they are only in the archive. Says how many.
-    fn fetch_ahead(&self, positions: &[Position]) -> usize {
-        let (history, ahead) = (self.history(), &positions[..positions.len().min(RECORDS_AHEAD)]);
-        let place = |&it| Some((FileId::chunk(&history.table().by_position(it).ok()??), it));
-        history.prefetch(ahead.iter().filter_map(place), |chunk, &it| chunk.rehearse_receipt(it));
-        ahead.len()
     }
 }

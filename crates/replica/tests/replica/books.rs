@@ -1,5 +1,6 @@
 //! A book can be read for ever, wherever its history lies, or the validator says that it cannot.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_history::Signposts;
@@ -343,6 +344,34 @@ fn books_are_read_from_the_pieces_of_coded_history() {
         reads_like(&member.rig, &peer)
     }));
     assert_eq!(member.dropped().len() as u64, coding::CODED);
+}
+
+/// With a hundred members, their pages come from different ones, and so in the same round trip.
+#[test]
+fn the_coded_cuts_of_a_book_and_of_its_records_are_sought_together() {
+    let history = coding::agreed(history_on(TestNetwork::with(4, 10, coding::coding())));
+    let (peer, wallet) = (Rig::at(&history, BLOCKS), history.network.wallet(QUIET));
+    let book = read_book(&peer, QUIET, (0, 50), None).unwrap();
+    let positions = Vec::from_iter(book.iter().map(BookEntry::position));
+    for wants_records in [false, true] {
+        let member = coding::Member::coded(&history, 0);
+        let signposts =
+            Signposts::new(member.rig.archive().into(), peer.reader().history().clone());
+        while signposts.step().unwrap() {}
+        let mut member = member.after_power_loss();
+        member.work(5, None);
+        let rig = member.rig;
+        let signposts = Signposts::new(rig.archive().into(), rig.reader().history().clone());
+        while signposts.step().unwrap() {}
+        let gatherer = rig.reader().history().gatherer();
+        match wants_records {
+            true => assert!(rig.reader().records(wallet, &positions, || true).is_err()),
+            false => assert!(read_book(&rig, QUIET, (0, 50), Some(&signposts)).is_err()),
+        }
+        let requests = gatherer.take_requests(rig.now).into_iter();
+        let cuts = BTreeSet::from_iter(requests.map(|(_, request)| request.stripe.chunk.number));
+        assert!(cuts.len() > 1, "{cuts:?}");
+    }
 }
 
 fn round_trips<T>(rig: &Rig, read: impl FnOnce() -> T) -> (T, usize) {
