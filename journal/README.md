@@ -125,6 +125,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [One repair loop, and a write log without an index](one-repair-loop.md)
 - [Old history at the speed of new: signposts, audits in parts, and refills](old-history.md)
 - [An index of every movement, and round trips that are shared](every-movement.md)
+- [Reading a book: a part of each chunk, and a cursor that needs no trust](reading-books.md)
 - [An archive that stands alone](an-archive-that-stands-alone.md)
 - [Coded history: what the log agrees on](coded-history-in-the-log.md)
 - [A review of trimming, repair and "whole"](review-of-repair.md)

@@ -48,6 +48,10 @@ const FRESH_BYTES: u64 = 128 * MIB;
 /// An id and its outcome, until their cut is finished. Up to five cuts wait for one checkpoint (E13).
 const UNCUT_BYTES: u64 = 45 + 20;
 const UNFINISHED_CUTS: u64 = 5;
+/// What a block added to a book, for as long. It has room for two opening entries.
+const UNCUT_BOOK_BYTES: u64 = 80 + 48;
+/// The same while the books of one chunk are sorted, indexed and written.
+const CHUNKED_BOOK_BYTES: u64 = 340;
 /// The file of state that is being written, and the parts that a join fetches at once.
 const CHECKPOINT_BYTES: u64 = 104 * MIB;
 /// What is read ahead of history for peers and for statements, and the making of its signposts.
@@ -134,10 +138,12 @@ pub(super) fn recent_transfers_bytes(configuration: &Configuration, honoured: Du
     // Honest authors keep to half of their windows.
     let block_bytes = (validators * parameters.author_window_bytes * 2 / 3)
         .min(u64::from(parameters.max_block_certificates) * u64::from(parameters.max_batch_bytes));
+    let books_bytes = UNCUT_BOOK_BYTES * UNFINISHED_CUTS + CHUNKED_BOOK_BYTES;
+    let books_bytes = if configuration.rules().books { books_bytes } else { 0 };
     transfers_per_s(configuration) * (ID_BYTES * remembered_s + RECENT_BYTES * RECENT_S)
         + claims_bytes(configuration, honoured)
         + ENTRY_BYTES * block_bytes / CAP_BYTES_PER_TRANSFER
-        + UNCUT_BYTES * UNFINISHED_CUTS * parameters.get(AddedParameter::CutWeight)
+        + (UNCUT_BYTES * UNFINISHED_CUTS + books_bytes) * parameters.get(AddedParameter::CutWeight)
         + FRESH_BYTES
 }
 
