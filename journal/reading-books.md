@@ -37,7 +37,7 @@ one block's hashing, once a page.
 The design had one call for the head and the pages. We made it two. The head is confirmed like settings,
 by f+1 validators at one recent height, so the SDKs' code for that serves unchanged. Pages come from one validator.
 
-**The cursor.** Our first draft had the validator return "where the book grew before", as statements
+**The cursor.** We first meant the validator to return "where the book grew before", as statements
 do. But no hash covers that number. A liar could give a true page with a false cursor, and the next
 validator, an honest one, would fail and get the blame. So the client now names the position in its
 oldest entry, which it has verified. The validator finds that entry, and follows its own link.
@@ -58,8 +58,8 @@ walks back over at most 63 credits. Without that bound, a made-up cursor would w
 ## Old cuts
 
 Read one after another, each archived cut costs about six round trips. So a book has a signpost in
-each cut that it grew in, and 128 cuts are fetched in the round trips of one. In the test, a book with 30 entries in 30
-archived cuts takes at most 10 round trips, and so do its records.
+each cut that it grew in, and 128 cuts are fetched in the round trips of one. In the test, an archived book with 30 entries,
+each in another cut, takes at most 10 round trips, and so do its records.
 
 Nothing fetched ahead in coded history, not for statements either. Now one reader at a time gathers 16
 coded chunks at once. A member serves one such request at a time, so this gains most in a large
@@ -89,7 +89,7 @@ So a client reads about three million entries a second, fifty times what the lar
 cut costs about 40 µs. We had expected 100 to 200 µs.
 
 A record now costs a sixteenth of a read, on statements too, where it cost a whole one. A scattered
-record takes 75 µs, which is what a sixteenth of a millisecond pays for, and thread time is charged on top.
+record takes 75 µs, about a sixteenth of a millisecond, and thread time is charged on top.
 
 ## What is left
 
