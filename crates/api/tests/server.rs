@@ -20,8 +20,9 @@ use tidewater_api::{
     StatementPage, StatementQuery, Unavailable, async_trait, json,
 };
 use tidewater_protocol::{
-    Action, Batch, BatchDigest, Currency, Digest, EpochShare, Epochs, Genesis, Governance, Height,
-    LatestGovernance, Outcome, Position, Timestamp, Transfer, TransferId, Uptime,
+    Action, Batch, BatchDigest, BookEntry, Currency, Digest, EpochShare, Epochs, Genesis,
+    Governance, Head, Height, LatestGovernance, Outcome, Position, Timestamp, Transfer, TransferId,
+    Uptime,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::proto::{FollowLogRequest, SubmitRequest};
@@ -198,11 +199,19 @@ impl Backend for Notes {
     async fn book(&self, _: &Caller, _: BookQuery) -> Result<BookAnswer, Unavailable> {
         unreachable!()
     }
-    async fn book_entries(&self, _: &Caller, _: BookEntriesQuery) -> Result<BookPage, Unavailable> {
-        unreachable!()
+    async fn book_entries(
+        &self,
+        _: &Caller,
+        query: BookEntriesQuery,
+    ) -> Result<BookPage, Unavailable> {
+        Ok(BookPage { head_before: Head([0; 20]), entries: vec![BookEntry([0; 24]); query.limit] })
     }
-    async fn records(&self, _: &Caller, _: RecordsQuery) -> Result<Vec<LogRecord>, Unavailable> {
-        unreachable!()
+    async fn records(
+        &self,
+        _: &Caller,
+        query: RecordsQuery,
+    ) -> Result<Vec<LogRecord>, Unavailable> {
+        Ok(vec![record(); query.positions.len()])
     }
     async fn blocks(&self, _: &Caller, _: Height) -> Result<BlockPage, Unavailable> {
         unreachable!()
@@ -964,5 +973,24 @@ async fn without_tls_a_strangers_connections_leave_a_credential_at_its_address_a
         }
         let token = "authorization: Bearer secret\r\n";
         assert_eq!(call_with(&mut connect().await, "GET /nothing", token, "").await, 404);
+    }
+}
+
+/// At one read a second, the wait tells the price.
+#[tokio::test]
+async fn a_page_of_a_book_or_of_records_is_charged_by_its_length() {
+    let (wallet, positions) = (transfer().sender(), ["1"; 1_024].join(","));
+    let entries = format!("book/entries?end={}&height=1&limit=999999", u64::MAX);
+    for (page, reads) in [(entries, 33), (format!("records?positions={positions}"), 65)] {
+        let anonymous = Some(Limits { reads_per_s: 1, ..Limits::STRANGER });
+        let (address, ..) = serve(ApiConfig { anonymous, ..config() }).await;
+        let (mut socket, began) = (TcpStream::connect(address).await.unwrap(), Instant::now());
+        let line = format!("GET /v1/wallets/{wallet}/{page}");
+        assert_eq!(call(&mut socket, &line, "").await, 200);
+        let refusal = answer_to(&mut socket, &line, "", "").await;
+        let problem = &refusal[refusal.find('{').unwrap()..=refusal.rfind('}').unwrap()];
+        let wait_ms =
+            serde_json::from_str::<json::Problem>(problem).unwrap().retry_after_ms.unwrap();
+        assert!((wait_ms + began.elapsed().as_millis() as u64) / 1_000 + 2 >= reads, "{wait_ms}");
     }
 }

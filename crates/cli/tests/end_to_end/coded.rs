@@ -11,12 +11,13 @@ use futures_util::StreamExt;
 use tidewater_client::{Client, LogQuery, Lookup, ReadError, Validator};
 use tidewater_node::{Network, NetworkPlan, NodeConfig, Site};
 use tidewater_protocol::{
-    AddedParameter, Currency, Height, LogEntry, Parameters, Position, Transfer, TransferOrder,
-    ValidatorIndex,
+    AddedParameter, BookEntry, Currency, Head, Height, LogEntry, Parameters, Position, Transfer,
+    TransferOrder, ValidatorIndex,
 };
-use tidewater_testkit::{TestNetwork, claim_ports};
+use tidewater_testkit::{TestNetwork, claim_ports, wallet_key};
 use tokio::runtime::Runtime;
 
+use crate::book_reads::whole_book;
 use crate::handovers::{amend, apply};
 use crate::harness::{Finished, Folder, Process, free_ports, signal};
 
@@ -188,6 +189,28 @@ impl Bank {
         ));
     }
 
+    /// Even a stale claim does that. All later payments then enter it.
+    fn open_payers_book(&self) {
+        self.runtime.block_on(async {
+            let order = self.client.order(self.wallets.wallet(1), Currency::USD, 1).await;
+            let claim = wallet_key(0).sign_claiming(&order, Head([0; 20]), b"").unwrap();
+            self.client.submit(claim).await.unwrap();
+        });
+    }
+
+    /// Each member, asked alone, gives a book that has each payment.
+    fn assert_all_serve_book(&self) {
+        let (network, payer) = (self.folder.genesis().network(), self.wallets.wallet(0));
+        for name in self.names() {
+            let api = NodeConfig::read(&self.path(&name, "node.toml")).unwrap().api.listen;
+            let book = whole_book(&format!("http://{api}"), network, payer).unwrap();
+            let entry = |(it, entry): &(Transfer, LogEntry)| {
+                BookEntry::new(it.reference(), entry.position, true)
+            };
+            assert!(self.paid.iter().all(|it| book.contains(&entry(it))), "{name}");
+        }
+    }
+
     fn assert_audit(&self, what: &str, arguments: &str) {
         let summary = self.folder.run(&format!("--json audit {arguments}")).json(0);
         assert!(summary["applied"].as_u64() >= Some(self.paid.len() as u64), "{summary}");
@@ -257,6 +280,7 @@ async fn patiently<T>(read: impl AsyncFn() -> Option<T>) -> T {
 fn coded_history_outlives_a_third_of_the_archives_a_replacement_and_every_data_folder() {
     let (size, count) = (setting("CODED_VALIDATORS", 7), setting("CODED_PAYMENTS", 100));
     let (mut bank, faulty) = (Bank::start(size, count as u64 * 500), (size - 1) / 3);
+    bank.open_payers_book();
     bank.pay(count);
     // The handover ends a cut. The payments' ids are in a later one, and the next handover ends that.
     let signers = bank.names()[faulty..].to_vec();
@@ -302,6 +326,7 @@ fn coded_history_outlives_a_third_of_the_archives_a_replacement_and_every_data_f
             all == 100 && bank.oldest_copy() > end
         },
     );
+    bank.assert_all_serve_book();
     bank.assert_all_serve();
     bank.assert_audit("through the newcomer", &format!("--validator {}", size - 1));
     bank.assert_audit_waits_for_peers();
@@ -322,4 +347,5 @@ fn coded_history_outlives_a_third_of_the_archives_a_replacement_and_every_data_f
     bank.start_the_rest();
     bank.pay(1);
     bank.assert_all_serve();
+    bank.assert_all_serve_book();
 }

@@ -141,7 +141,7 @@ pub fn assert_carries_on(folder: &Folder) {
         assert!(log.starts_with(old["entries"].as_array().unwrap()));
         folder.run(&format!("--json audit --validator {member}")).json(0);
     }
-    crate::old_books::assert_opens_with_earlier_debits(folder);
+    crate::book_reads::assert_opens_with_earlier_debits(folder);
 }
 
 /// Validator 0 has archived segments, 1 has inherited an archive, and 2 has been restored

@@ -1,11 +1,13 @@
 //! Reading a wallet's book from running validators, through gRPC and HTTP.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use tidewater_node::Hooks;
 use tidewater_protocol::{
-    BookEntry, BookStatus, Head, Height, Outcome, Pass, Position, Scope, Transfer, WalletKey,
+    BookEntry, BookStatus, Head, Height, Outcome, Pass, Position, Reference, Scope, Transfer,
+    TransferOrder, WalletKey,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{BookEntriesQuery, BookPage, LogRecord, Origin, RecordsQuery, proto};
@@ -80,16 +82,20 @@ fn every_validator_signs_one_head_and_gives_its_entries_while_the_wallet_is_busy
     let mut testnet = Testnet::write_with_small_cuts(4);
     testnet.start_the_rest();
     let (committee, is_done) = (testnet.genesis.committee().unwrap(), AtomicBool::new(false));
-    let head = status(&testnet, 0).head;
-    let bodies = std::iter::repeat_with(|| claims(&testnet, head, 20)).take(400).map(|transfers| {
-        let transfers = Vec::from_iter(transfers.iter().map(|it| hex::encode(it.bytes())));
-        serde_json::json!({ "transfers": transfers }).to_string()
-    });
-    let (bodies, address) = (Vec::from_iter(bodies), testnet.configs[3].api.listen);
+    let (head, order) = (status(&testnet, 0).head, testnet.order());
+    let (address, began) = (testnet.configs[3].api.listen, Instant::now());
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            for body in bodies.iter().take_while(|_| !is_done.load(Relaxed)) {
-                response_on(request(address, "POST /v1/transfers", "", body));
+            // The first head stays in the window for that long.
+            while !is_done.load(Relaxed) && began.elapsed() < Duration::from_secs(90) {
+                let transfers = [(); 20].map(|()| {
+                    let (reference, deadline) =
+                        (Reference(rand::random()), now() + Duration::from_secs(30));
+                    let order = TransferOrder { reference, deadline, ..order.clone() };
+                    hex::encode(payer().sign_claiming(&order, head, b"").unwrap().bytes())
+                });
+                let body = serde_json::json!({ "transfers": transfers }).to_string();
+                response_on(request(address, "POST /v1/transfers", "", &body));
             }
         });
         let mut counts = std::collections::BTreeSet::new();
@@ -125,10 +131,11 @@ fn grpc_gives_the_same_book_and_the_records_of_its_entries() {
     testnet.runtime.block_on(async {
         let url = format!("http://{}", testnet.configs[0].api.listen);
         let mut client = TidewaterClient::connect(url).await.unwrap();
-        let query = tidewater_rpc::BookQuery { wallet, height: Some(status.height), signed: true };
+        let query = tidewater_rpc::BookQuery { wallet, height: None, signed: true };
         let answer = client.get_book(proto::GetBookRequest::from(query)).await.unwrap();
         let answer = tidewater_rpc::BookAnswer::decode(&query, answer.into_inner()).unwrap();
-        assert!(answer.status == status && answer.share.is_some());
+        assert_eq!((answer.status.head, answer.status.count), (status.head, 300));
+        assert!(answer.share.is_some());
 
         let origin = Origin::Height(status.height);
         let query = BookEntriesQuery { wallet, from: 10, end: 300, origin, limit: 0 };
@@ -196,7 +203,7 @@ fn a_book_and_its_records_take_the_wallets_pass() {
     let receipt = testnet.pay(0, &claims(&testnet, head, 1)[0]).unwrap();
     let entries = format!("book/entries?end=1&height={}", receipt.results.statement.height);
     let pass = |key: WalletKey| {
-        let expiry = now() + std::time::Duration::from_secs(3_600);
+        let expiry = now() + Duration::from_secs(3_600);
         let pass = Pass::sign(testnet.genesis.network(), Scope::Wallet(key.id()), expiry, &key);
         format!("{}: {pass}\r\n", Pass::HEADER)
     };

@@ -54,7 +54,7 @@ impl From<BookEntriesQuery> for proto::GetBookEntriesRequest {
             Origin::Position(position) => request::Origin::Position(position.0),
         });
         let limit = limit.try_into().unwrap_or(u32::MAX);
-        Self { wallet: copy(&wallet.0), from, end, origin, limit }
+        Self { wallet: copy(&wallet.0), from_number: from, end_number: end, origin, limit }
     }
 }
 
@@ -62,7 +62,13 @@ impl TryFrom<proto::GetBookEntriesRequest> for BookEntriesQuery {
     type Error = Malformed;
 
     fn try_from(message: proto::GetBookEntriesRequest) -> Result<Self, Malformed> {
-        let proto::GetBookEntriesRequest { wallet, from, end, origin, limit } = message;
+        let proto::GetBookEntriesRequest {
+            wallet,
+            from_number: from,
+            end_number: end,
+            origin,
+            limit,
+        } = message;
         let origin = match origin.ok_or(Malformed("height or position"))? {
             request::Origin::Height(height) => Origin::Height(Height(height)),
             request::Origin::Position(position) => Origin::Position(Position(position)),
