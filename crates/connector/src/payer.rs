@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use tidewater_client::{Client, Outbox, OutboxError, Scope, SignError, Signer, hold_life};
+use tidewater_client::{Book, Client, Outbox, OutboxError, Scope, SignError, Signer, hold_life};
 use tidewater_protocol::{Action, Order, Reference, Signatory, Transfer, WalletId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::keys::Keys;
-use crate::{Group, Payment, RETRY_DELAY, Store};
+use crate::{Group, Payment, RETRY_DELAY, Status, Store};
 
 /// The most orders under way. At 0.8 s for a receipt, that allows 80,000 a second.
 const MAX_OPEN: usize = 65_536;
@@ -59,7 +59,8 @@ pub struct Payer {
     pub(crate) wallets: BTreeMap<WalletId, Arc<Keys>>,
     /// The keys of the group wallet, which may be one of the others.
     pub(crate) group: Option<(WalletId, Arc<Keys>)>,
-    scope: Scope,
+    /// The books of all wallets, if they are a group.
+    group_books: Vec<(WalletId, Book)>,
     /// How the last attempt to carry over an earlier release's answers has ended.
     carried: watch::Sender<Option<Result<(), String>>>,
     open: Arc<Semaphore>,
@@ -115,18 +116,17 @@ impl Payer {
                 }
             }
         }
-        let scope = group.as_ref().map_or_else(Scope::default, |&(wallet, ref keys)| Scope {
-            searched: wallets.keys().copied().collect(),
-            group: Some(Signatory { wallet, key: keys.quickest().id() }),
-        });
         let outbox = Outbox::new(client.clone(), &folder);
+        let outbox = horizon.into_iter().fold(outbox, Outbox::with_horizon);
+        let members = wallets.keys().filter(|_| group.is_some());
+        let group_books = members.map(|&it| (it, outbox.book(it))).collect();
         let payer = Arc::new(Self {
             client,
-            outbox: horizon.into_iter().fold(outbox, Outbox::with_horizon),
+            outbox,
             folder,
             wallets,
             group,
-            scope,
+            group_books,
             carried: watch::Sender::new(earlier.is_none().then_some(Ok(()))),
             open: Semaphore::new(MAX_OPEN).into(),
         });
@@ -204,7 +204,7 @@ impl Payer {
     /// The books in which a key of this wallet may be.
     pub(crate) fn books(&self, wallet: WalletId) -> Vec<WalletId> {
         let others =
-            self.scope.searched.iter().copied().chain(self.scope.group.map(|it| it.wallet));
+            self.group_books.iter().map(|it| it.0).chain(self.group.as_ref().map(|it| it.0));
         let mut all = Vec::from_iter(others.chain([wallet]));
         all.sort_unstable();
         all.dedup();
@@ -272,7 +272,22 @@ impl Payer {
                 return Ok(used.map_or(Payment::refused(why), |it| Payment::told(&it, &order)));
             }
         }
-        self.pay(wallet, &order, &self.scope, unsigned).await
+        let now = Instant::now();
+        let holders = self.group_books.iter().filter(|it| !it.1.lacks(reference, now));
+        let group =
+            self.group.as_ref().map(|it| Signatory { wallet: it.0, key: it.1.quickest().id() });
+        let scope = Scope { searched: holders.map(|it| it.0).collect(), group };
+        let payment = self.pay(wallet, &order, &scope, unsigned).await?;
+        // A "no" must hold for the other wallets too, as of now.
+        if !payment.has_paid
+            && payment.status != Status::Pending
+            && self.group_books.iter().any(|it| it.0 != wallet)
+            && let Some(used) = Box::pin(self.outbox.find(&self.books(wallet), reference)).await?
+            && used.is_paid()
+        {
+            return Ok(Payment::told(&used, &order));
+        }
+        Ok(payment)
     }
 
     /// Why the newest known epoch cannot take the order.

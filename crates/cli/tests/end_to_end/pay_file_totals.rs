@@ -194,6 +194,47 @@ fn of_two_spellings_at_once_only_one_is_paid() {
     assert!(!statement.to_string().contains("pay-file"));
 }
 
+/// Typed rows in which a separator has split a cell, each with the amount that was meant.
+const SPLIT_ROWS: &[(&str, &str)] = &[
+    ("to,amount,reference,memo\n@,1,250.00,INV-1", "1250"),
+    ("to,amount,reference,memo\n@,12,50,INV-2", "12.50"),
+    ("to,amount,reference,memo,note\n@,1,250,000.00,INV-2", "1250000"),
+    ("to,reference,amount,note\n@,INV-3,2,400.00", "2400"),
+    ("to,reference,amount,memo\n@,INV-4,1 250,50", "1250.50"),
+    ("to,reference,amount,memo\n@,INV-5,1,250.00 USD", "1250"),
+    ("to,reference,amount,memo\n@,INV-5,1,250.00 usd", "1250"),
+    ("to,reference,amount,memo\n@,INV-5,12,50 zł", "12.50"),
+    ("to,reference,amount,memo\n@,INV-5,12,5 zł", "12.50"),
+    ("to,reference,amount,memo\n@,INV-5,1,250.00 usd for Q1", "1250"),
+    ("to,reference,memo,amount,note\n@,INV-6,orders 12,13,100.00", "100"),
+    ("to,reference,amount,memo\n@,Rent Jan 15, 2027,950.00,", "950"),
+    ("to,reference,amount,memo\n@,Rent Jan 15, 2027,\"950,00\",", "950"),
+    ("to,reference,amount,memo\n@,Rent Jan 15, 2027,$950", "950"),
+    ("to,reference,amount,memo\n@,Rent Jan 15, 2027,950.00 USD", "950"),
+    ("to,reference,amount,memo\n@,Rent Jan 15, 2027,USD 950", "950"),
+    ("to,reference,amount,memo\n@,Rent Jan 15, 2027,R$ 950", "950"),
+    ("to,reference,amount,memo\n@,Rent Jan 15, 2027,$950.00 USD", "950"),
+    ("to,reference,amount,memo\n@,Rent Jan 15, 2027,950 dollars", "950"),
+    ("to,reference,amount,memo\n@,Rent Jan 15,2027,$950 USD", "950"),
+    ("to,reference,amount,memo\n@, Rent Jan 15, 2027, pesos 950", "950"),
+    ("to,reference,amount,memo\n@,Rent January,2027,pesos 950,", "950"),
+    ("to,reference,amount,memo\n@,Rent January,2027,950.00 usd", "950"),
+    ("to,reference,amount,memo\n@,Rent January,2027,Rs 950.00", "950"),
+    ("to,reference,amount,memo\n@,Rent January,2027,950.00", "950"),
+    ("to,reference,amount,memo\n@,Invoices 104.12, 104.13,80.00", "80"),
+    ("to,reference,amount,memo\n@,Invoices 104.12,104.13,80.00,", "80"),
+    ("to,reference,amount,memo\n@,Invoices 20412,20413,1200", "1200"),
+    ("to,reference,amount,memo,note\n@,Flats 1,2,and 3,950.00", "950"),
+    ("to,memo,reference,amount,note\n@,rent, March,4711,950.00", "950"),
+    ("to;reference;amount;memo\n@;Rechnung 4711; 4712;950,00", "950"),
+    ("to|reference|amount|memo\n@|Flats 4|5|950.00", "950"),
+    ("to\treference\tamount\tmemo\n@\tFlats 4\t5\t950.00", "950"),
+    ("to,reference,amount,memo\n@,Rest of 1,250.00,950.00", "950"),
+    ("to,reference,amount,memo\n@,Rest of $1,250.00,950", "950"),
+    ("to,reference,amount,memo\n@,Rent January,2027,pesos 950", "950"),
+    ("to,reference,amount,memo\n@,Rest of US$1,250.00,950.00", "950"),
+];
+
 #[test]
 fn an_amount_that_a_comma_may_have_split_is_refused() {
     let folder = Folder::new();
@@ -202,45 +243,7 @@ fn an_amount_that_a_comma_may_have_split_is_refused() {
     let run = |text, total| {
         pay(&folder, text, &format!("--ignore note --run A --count 1 --total {total}"))
     };
-    for (text, meant) in [
-        ("to,amount,reference,memo\n@,1,250.00,INV-1", "1250"),
-        ("to,amount,reference,memo\n@,12,50,INV-2", "12.50"),
-        ("to,amount,reference,memo,note\n@,1,250,000.00,INV-2", "1250000"),
-        ("to,reference,amount,note\n@,INV-3,2,400.00", "2400"),
-        ("to,reference,amount,memo\n@,INV-4,1 250,50", "1250.50"),
-        ("to,reference,amount,memo\n@,INV-5,1,250.00 USD", "1250"),
-        ("to,reference,amount,memo\n@,INV-5,1,250.00 usd", "1250"),
-        ("to,reference,amount,memo\n@,INV-5,12,50 zł", "12.50"),
-        ("to,reference,amount,memo\n@,INV-5,12,5 zł", "12.50"),
-        ("to,reference,amount,memo\n@,INV-5,1,250.00 usd for Q1", "1250"),
-        ("to,reference,memo,amount,note\n@,INV-6,orders 12,13,100.00", "100"),
-        ("to,reference,amount,memo\n@,Rent Jan 15, 2027,950.00,", "950"),
-        ("to,reference,amount,memo\n@,Rent Jan 15, 2027,\"950,00\",", "950"),
-        ("to,reference,amount,memo\n@,Rent Jan 15, 2027,$950", "950"),
-        ("to,reference,amount,memo\n@,Rent Jan 15, 2027,950.00 USD", "950"),
-        ("to,reference,amount,memo\n@,Rent Jan 15, 2027,USD 950", "950"),
-        ("to,reference,amount,memo\n@,Rent Jan 15, 2027,R$ 950", "950"),
-        ("to,reference,amount,memo\n@,Rent Jan 15, 2027,$950.00 USD", "950"),
-        ("to,reference,amount,memo\n@,Rent Jan 15, 2027,950 dollars", "950"),
-        ("to,reference,amount,memo\n@,Rent Jan 15,2027,$950 USD", "950"),
-        ("to,reference,amount,memo\n@, Rent Jan 15, 2027, pesos 950", "950"),
-        ("to,reference,amount,memo\n@,Rent January,2027,pesos 950,", "950"),
-        ("to,reference,amount,memo\n@,Rent January,2027,950.00 usd", "950"),
-        ("to,reference,amount,memo\n@,Rent January,2027,Rs 950.00", "950"),
-        ("to,reference,amount,memo\n@,Rent January,2027,950.00", "950"),
-        ("to,reference,amount,memo\n@,Invoices 104.12, 104.13,80.00", "80"),
-        ("to,reference,amount,memo\n@,Invoices 104.12,104.13,80.00,", "80"),
-        ("to,reference,amount,memo\n@,Invoices 20412,20413,1200", "1200"),
-        ("to,reference,amount,memo,note\n@,Flats 1,2,and 3,950.00", "950"),
-        ("to,memo,reference,amount,note\n@,rent, March,4711,950.00", "950"),
-        ("to;reference;amount;memo\n@;Rechnung 4711; 4712;950,00", "950"),
-        ("to|reference|amount|memo\n@|Flats 4|5|950.00", "950"),
-        ("to\treference\tamount\tmemo\n@\tFlats 4\t5\t950.00", "950"),
-        ("to,reference,amount,memo\n@,Rest of 1,250.00,950.00", "950"),
-        ("to,reference,amount,memo\n@,Rest of $1,250.00,950", "950"),
-        ("to,reference,amount,memo\n@,Rent January,2027,pesos 950", "950"),
-        ("to,reference,amount,memo\n@,Rest of US$1,250.00,950.00", "950"),
-    ] {
+    for &(text, meant) in SPLIT_ROWS {
         let run = run(text, meant);
         let is_named = ["row 2: ", "do not add up"].iter().any(|it| run.errors.contains(it));
         assert!(run.code == 1 && is_named, "{text}: {}", run.errors);

@@ -127,13 +127,7 @@ impl Book {
         let asked = Instant::now();
         let will_do = |it: &Snapshot| it.will_do(moment, asked);
         if let Some(snapshot) = self.latest().filter(|it| will_do(it)) {
-            if snapshot.began + RENEWAL_AGE < asked && !self.0.is_renewing.swap(true, Relaxed) {
-                let book = self.clone();
-                tokio::spawn(async move {
-                    _ = book.renew(asked, |it| it.began + RENEWAL_AGE > asked).await;
-                    book.0.is_renewing.store(false, Relaxed);
-                });
-            }
+            self.renew_if_old(&snapshot, asked);
             return Ok(snapshot);
         }
         let snapshot = Box::pin(self.renew(asked, will_do)).await?;
@@ -143,6 +137,28 @@ impl Book {
         // A long reading is out of date when it ends, but makes the next one quick.
         let asked = Instant::now();
         Box::pin(self.renew(asked, |it| it.began > snapshot.began)).await
+    }
+
+    fn renew_if_old(&self, snapshot: &Snapshot, now: Instant) {
+        if snapshot.began + RENEWAL_AGE < now && !self.0.is_renewing.swap(true, Relaxed) {
+            let book = self.clone();
+            tokio::spawn(async move {
+                _ = book.renew(now, |it| it.began + RENEWAL_AGE > now).await;
+                book.0.is_renewing.store(false, Relaxed);
+            });
+        }
+    }
+
+    /// Whether [`Self::search`] would call the key free without a wait. It gives no head, and is quick
+    /// enough to ask thousands of books for each payment.
+    pub fn lacks(&self, key: Reference, now: Instant) -> bool {
+        let latest = self.0.latest.read();
+        let usable =
+            latest.as_ref().filter(|it| it.will_do(None, now) && !it.is_damaged.load(Relaxed));
+        usable.is_some_and(|it| {
+            self.renew_if_old(it, now);
+            matches!(it.copy.get(key), Ok(None))
+        })
     }
 
     /// Whether a search need not wait.
