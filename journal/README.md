@@ -78,6 +78,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Accepting a loss](accepting-a-loss.md)
 - [Who can take part](who-can-take-part.md)
 - [Three clocks: uptime, the date and the ledger's time](three-clocks.md)
+- [A voter goes by its own clock](own-clock.md)
 
 ## Signatures and CPU
 

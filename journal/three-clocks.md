@@ -42,7 +42,7 @@ We built none of these. Each fell to an argument.
 
 - A quorum's false jump of up to a day is now followed after 4 s, not after a quarter of its size. Receipts have a false date until the clocks are right. A client that ignores K7 is then shut out for twice the jump, and rate caps are halved as long.
 - If a quorum's clocks are falsely *behind*, receipts now show that date. It cannot be told from a correction.
-- outages-11 stays: after an outage of over a day, f+1 operators must confirm the date.
+- outages-11 stayed: after an outage of over a day, f+1 operators had to confirm the date. [That is now 30 days](own-clock.md).
 
 ## Wrong guesses
 

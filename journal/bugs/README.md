@@ -277,7 +277,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outages-8: a guest on a folder that was over a day old took old blocks for the present](outages-8-guest-on-an-old-folder.md)
 - [outages-9: the answer to the ping on a new link was ignored](outages-9-ping-on-a-new-link.md)
 - [outages-10: while the ledger's time is ahead, a deadline by the true time cannot be met](outages-10-deadlines-by-the-true-time.md)
-- [outages-11: after an outage of over a day, the network waits for its operators (open)](outages-11-outage-of-over-a-day.md)
+- [outages-11: after an outage of over a day, the network waits for its operators](outages-11-outage-of-over-a-day.md)
 - [outages-12: one liar could keep the ledger's time ahead for good](outages-12-liar-keeps-up-a-lead.md)
 - [outages-13: no validator could join while the ledger's time was ahead](outages-13-no-newcomer-while-ahead.md)
 - [outages-14: with the ledger ahead, a network whose validators started seconds apart did not serve](outages-14-staggered-start-while-ahead.md)
@@ -672,8 +672,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [starts-2: a member whose cutter hung was counted in a turn](starts-2-a-hung-cutter-counts-in-a-turn.md)
 - [steps-1: a move took effect on an old declaration](steps-1-a-move-on-an-old-declaration.md)
 - [steps-2: a validator whose disk had long been full got no turn](steps-2-a-full-disk-gets-no-turn.md)
-- [tally-2: f+1 slow clocks date payments back into an outage (open)](tally-2-slow-clocks-after-an-outage.md)
-- [tally-3: after an outage of over a day, one stopped clock dates payments back (open)](tally-3-one-stopped-clock-after-a-long-outage.md)
+- [tally-2: f+1 slow clocks date payments back into an outage](tally-2-slow-clocks-after-an-outage.md)
+- [tally-3: after an outage of over a day, one stopped clock dates payments back](tally-3-one-stopped-clock-after-a-long-outage.md)
 - [tally-4: a paid settlement's reference is called expired (open)](tally-4-a-paid-settlement-is-called-expired.md)
 - [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
 - [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)

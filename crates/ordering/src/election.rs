@@ -90,10 +90,10 @@ impl Election {
         }
     }
 
-    /// Takes a proposer's first candidate.
+    /// Takes a proposer's first candidate, unless it breaks V5.
     pub fn enter(&mut self, ticket: &Signature, proposal: Proposal, view: &View) {
         let BlockHeader { proposer, draw, .. } = *proposal.block.header();
-        if self.entered.insert(proposer) {
+        if self.entered.insert(proposer) && !view.is_back_dated(&proposal.block) {
             let is_out_of_turn = !Ticket(draw).favours(proposer, &view.committee)
                 || self.incumbent.is_some_and(|it| it != proposer);
             let lot = Ticket(draw).lot_of(proposer, ticket, &view.committee);
@@ -136,7 +136,9 @@ impl Election {
         let timestamp = view.clocks.ledger.max(earliest_child_of(&parent));
         let mut body = BlockBody::default();
         let lot = Ticket(draw).lot_of(view.me, &ticket, &view.committee);
-        if self.incumbent == Some(view.me) || is_likely_to_win(lot, view.committee.size()) {
+        let may_win =
+            self.incumbent == Some(view.me) || is_likely_to_win(lot, view.committee.size());
+        if may_win && view.may_order() {
             body.bundles = pool.bundles.select(timestamp, blocks.chain());
         }
         let header = BlockHeader {

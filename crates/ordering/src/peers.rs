@@ -228,15 +228,6 @@ impl Peers {
         )
     }
 
-    /// How old the last three pings of f+1 live peers have looked. Liars alone cannot raise that.
-    pub fn honest_clock_lag(&self, now: Uptime) -> Duration {
-        let lags = (0..).map(ValidatorIndex).zip(&self.heard).filter_map(|(peer, heard)| {
-            let age_us = self.live(peer, now).and(heard.ages_us)?.into_iter().min()?;
-            age_us.try_into().ok().map(Duration::from_micros)
-        });
-        reached_by(self.one_honest, lags).unwrap_or_default()
-    }
-
     /// At most how far a peer's clock is behind ours, by its own word.
     pub fn clock_lag(&self, peer: ValidatorIndex) -> Duration {
         let [age_us, ..] = self.heard[peer.as_usize()].ages_us.unwrap_or_default();

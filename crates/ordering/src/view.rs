@@ -13,6 +13,11 @@ use crate::safety::Safety;
 use crate::sync_info::SyncInfo;
 use crate::timing::{SHORTEST_STAY, Timing};
 
+/// A block may take this many steps to arrive: it is signed and sent, and may have to be fetched.
+const STEPS_TO_ARRIVE: u32 = 3;
+/// The least and the most that this may be. The most bounds how far a payment can be dated back.
+const TOLERANCES_TO_ARRIVE: [u32; 2] = [2, 5];
+
 /// The facts that all parts go by. They get it read-only, so only the machine changes it.
 pub(crate) struct View {
     pub committee: Arc<Committee>,
@@ -116,17 +121,31 @@ impl View {
         Dating { now: self.clocks, parent_date: parent.date(), tolerance }
     }
 
-    /// V2, T2: whether a child of `parent` is new enough, and has a date that may be true.
-    ///
-    /// After an outage the parent's timestamp is no bound, so one slow clock could date payments back.
-    /// Our own clock may be the wrong one, though, and a slow network must still get its votes.
+    /// V2, T2: whether a child of `parent` is new enough by the ledger's time, and has a date that
+    /// may be true. A slow network must still get its votes.
     pub fn accepts_times_of(&self, block: &Block, parent: &Vote) -> bool {
         let parameters = self.committee.parameters();
         let way = self.timing.election_window() + self.timing.leader_timeout();
         let allowed = (2 * parameters.clock_tolerance()).max(parameters.max_clock_skew() + way);
-        let age = self.clocks.ledger.since(block.timestamp());
-        (age <= allowed || age <= allowed + self.peers.honest_clock_lag(self.now))
+        self.clocks.ledger.since(block.timestamp()) <= allowed
             && self.dating(parent).accepts(block.timestamp(), block.header().date)
+    }
+
+    /// V5: whether a block that has just come would pay at a date that our system clock has left behind.
+    ///
+    /// Neither the ledger's time nor any peer's word counts here, since after an outage both may be
+    /// stale. Nor does the backoff, which liars can raise. What a block pays is fixed when it comes,
+    /// so it does not matter how long we then take to vote.
+    pub fn is_back_dated(&self, block: &Block) -> bool {
+        let parameters = self.committee.parameters();
+        let way = parameters.max_clock_skew() + STEPS_TO_ARRIVE * self.timing.step();
+        let [least, most] = TOLERANCES_TO_ARRIVE.map(|it| it * parameters.clock_tolerance());
+        !block.batches().is_empty() && self.clocks.wall.since(block.date()) > way.clamp(least, most)
+    }
+
+    /// L2: whether our own date is new enough for a block with batches (V5). Empty blocks go on.
+    pub fn may_order(&self) -> bool {
+        self.clocks.wall.since(self.clocks.date) <= self.committee.parameters().clock_tolerance()
     }
 
     /// V2: nobody votes for a block that is dated too far ahead of its own clock.

@@ -40,6 +40,8 @@ pub struct Now {
     pub ledger: Timestamp,
     /// The date. It is the ledger's time, or earlier once clocks have been set back.
     pub date: Timestamp,
+    /// The system clock, whether or not anybody believes it. It is the date while clocks are right.
+    pub wall: Timestamp,
 }
 
 impl Now {
@@ -55,7 +57,7 @@ impl Now {
 /// On a machine whose clocks all show the same number.
 impl From<Timestamp> for Now {
     fn from(time: Timestamp) -> Self {
-        Self { uptime: Uptime(time.0), ledger: time, date: time }
+        Self { uptime: Uptime(time.0), ledger: time, date: time, wall: time }
     }
 }
 

@@ -91,24 +91,32 @@ fn t2_liars_move_neither_the_date_nor_the_ledgers_time() {
 /// Validator 3 has the best lot of the first election in some of these seeds.
 #[test]
 fn t2_one_slow_clock_dates_no_block_back_into_an_outage() {
-    assert_none_is_dated_back_by("[3]");
+    assert_none_is_dated_back_by("[3]", 4, "power-loss");
 }
 
 #[test]
 fn t2_nor_do_two_of_four() {
-    tidewater_testkit::expect_failure("tally-2", "a block is dated back", || {
-        assert_none_is_dated_back_by("[2, 3]");
-    });
+    assert_none_is_dated_back_by("[2, 3]", 4, "power-loss");
 }
 
-fn assert_none_is_dated_back_by(slow: &str) {
-    let faults = fault("power-loss", "all", 3, "for_s = 26")
+#[test]
+fn t2_nor_do_four_of_seven() {
+    assert_none_is_dated_back_by("[3, 4, 5, 6]", 7, "power-loss");
+}
+
+#[test]
+fn t2_nor_do_two_of_four_after_a_pause_of_all() {
+    assert_none_is_dated_back_by("[2, 3]", 4, "pause");
+}
+
+fn assert_none_is_dated_back_by(slow: &str, validators: usize, outage: &str) {
+    let faults = fault(outage, "all", 3, "for_s = 26")
         + &format!(
             "[[fault]]\nkind = 'clock-skew'\nwho = {slow}\nat_s = 28\nfor_s = 8\namount = -20000"
         );
     let check = |seed| {
-        let scenario =
-            Scenario::calm(4, seed).with_faults(FaultPlan::parse_for(&faults, 4).unwrap());
+        let scenario = Scenario::calm(validators, seed)
+            .with_faults(FaultPlan::parse_for(&faults, validators).unwrap());
         let run = simulate(&scenario, None);
         let mut dates_s = run.chain.iter().map(|it| it.date().since(run.origin).as_secs());
         assert_eq!(dates_s.find(|it| (4..25).contains(it)), None, "a block is dated back");
@@ -118,16 +126,86 @@ fn assert_none_is_dated_back_by(slow: &str) {
     assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
 }
 
-/// The three that run are just a quorum, and the fast clock is believed at the start (T3).
+/// To the validators this is an outage of 40 days, after which the clock of the fourth has stopped.
+/// No start believes such a jump, so all four keep the ledger's old time.
 #[test]
-fn t2_a_validator_with_a_fast_clock_still_votes() {
-    let faults = "[[fault]]\nkind = 'crash'\nwho = [0]\nat_s = 1
+fn t2_nothing_is_paid_by_a_ledgers_time_that_a_quorums_clocks_have_left_behind() {
+    let faults = fault("power-loss", "all", 3, "for_s = 2")
+        + "[[fault]]\nkind = 'clock-skew'\nwho = [0, 1, 2]\nat_s = 4\nfor_s = 26\namount = 3456e6";
+    let check = |seed| {
+        let mut scenario =
+            Scenario::calm(4, seed).with_faults(FaultPlan::parse_for(&faults, 4).unwrap());
+        scenario.workload.seconds = 40.0;
+        let run = simulate(&scenario, None);
+        let meanwhile = run.origin + Duration::from_secs(5)..run.origin + Duration::from_secs(26);
+        let blocks = || run.chain.iter().filter(|it| meanwhile.contains(&it.date()));
+        assert!(blocks().count() > 0, "seed {seed}: empty blocks go on");
+        assert!(blocks().all(|it| it.batches().is_empty()), "seed {seed}: paid by the old time");
+        run
+    };
+    let summary = run_seeds(0..12, check, |_| {});
+    assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
+}
+
+/// Validator 3 starts with a clock that is ahead until the 28th second, and believes it (T3).
+fn with_a_fast_clock(error_ms: u32, other_faults: &str) -> Run {
+    let faults = format!(
+        "{other_faults}
         [[fault]]\nkind = 'power-loss'\nwho = [3]\nat_s = 2\nfor_s = 2
-        [[fault]]\nkind = 'clock-skew'\nwho = [3]\nat_s = 3\nfor_s = 25\namount = 10000";
-    let scenario = Scenario::calm(4, 0).with_faults(FaultPlan::parse_for(faults, 4).unwrap());
+        [[fault]]\nkind = 'clock-skew'\nwho = [3]\nat_s = 3\nfor_s = 25\namount = {error_ms}"
+    );
+    let mut scenario = Scenario::calm(4, 0).with_faults(FaultPlan::parse_for(&faults, 4).unwrap());
+    scenario.workload.seconds = 40.0;
     let run = simulate(&scenario, None);
     assert_eq!(run.violations, []);
-    assert!(run.latencies(12.0..18.0).max().unwrap() < MOST_ERROR);
+    run
+}
+
+const ONE_CRASH: &str = "[[fault]]\nkind = 'crash'\nwho = [0]\nat_s = 1";
+
+#[test]
+fn p6_a_fast_clock_delays_nothing_if_it_is_among_the_f_or_within_the_greatest_age() {
+    for (error_ms, other_faults) in [(10_000, ""), (2_500, ONE_CRASH)] {
+        let run = with_a_fast_clock(error_ms, other_faults);
+        assert!(run.latencies(12.0..18.0).max().unwrap() < MOST_ERROR, "{error_ms} ms");
+    }
+}
+
+/// The three that run see just what they would if the fast clock were right and the two others slow.
+#[test]
+fn t2_a_bare_quorum_with_a_fast_clock_pays_nothing_until_that_is_set_right() {
+    let run = with_a_fast_clock(10_000, ONE_CRASH);
+    let [restarted_at, corrected_at] = [4, 28].map(|it| run.origin + Duration::from_secs(it));
+    let acks = run.submissions.iter().filter(|it| it.position().is_some()).map(|it| it.ended_at);
+    let first = acks.filter(|&at| at > restarted_at).min().unwrap();
+    assert!((corrected_at..corrected_at + RECOVERY).contains(&first), "{first}");
+    let mut later = run.submissions.iter().filter(|it| it.sent_at > corrected_at + RECOVERY);
+    assert!(later.all(|it| it.position().is_some()));
+    assert!(run.latencies(38.0..40.0).max().unwrap() < MOST_ERROR);
+}
+
+#[test]
+fn p6_payments_resume_within_ten_seconds_of_setting_slow_clocks_right() {
+    let check = |seed| {
+        let validators = [4, 7, 10][seed as usize % 3];
+        let error_ms = [3_000, 7_000, 95_000, 3_600_000][seed as usize % 4];
+        let mut faults =
+            fault("clock-skew", "all", 0, &format!("for_s = 12\namount = -{error_ms}"));
+        if seed % 5 < 2 {
+            faults += &fault("crash", &format!("next-leaders:{}", validators / 3), 0, "");
+        }
+        let mut scenario = Scenario::calm(validators, seed)
+            .with_faults(FaultPlan::parse_for(&faults, validators).unwrap());
+        scenario.workload.seconds = 25.0;
+        let run = simulate(&scenario, None);
+        let corrected_at = run.origin + Duration::from_secs(CORRECTED_AT_S);
+        let later = run.submissions.iter().filter(|it| it.sent_at > corrected_at);
+        let first_ack = later.filter(|it| it.position().is_some()).map(|it| it.ended_at).min();
+        assert!(first_ack.is_some_and(|at| at < corrected_at + RECOVERY), "seed {seed}");
+        run
+    };
+    let summary = run_seeds(0..20, check, |_| {});
+    assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
 }
 
 #[test]

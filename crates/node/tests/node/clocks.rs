@@ -7,7 +7,6 @@ use std::time::{Duration, Instant, SystemTime};
 use tidewater_client::{Client, Lookup, Reason, StatementQuery};
 use tidewater_node::{Date, Hooks};
 use tidewater_protocol::{Currency, Receipt, Transfer, TransferOrder};
-use tidewater_testkit::expect_failure;
 
 use crate::harness::{FUNDS, Testnet, now, payer, wait_until};
 
@@ -347,10 +346,8 @@ fn p6_receipts_resume_unattended_after_an_outage_of_two_days() {
     testnet.stop(0);
     server.set_ahead(48 * HOUR);
     testnet.start(0, server.hooks());
-    expect_failure("outages-11", "ahead of the ledger's time", || {
-        assert_ready_within_ten_seconds(&testnet);
-        wait_for_service(&testnet, 0, 48 * HOUR);
-    });
+    assert_ready_within_ten_seconds(&testnet);
+    wait_for_service(&testnet, 0, 48 * HOUR);
 }
 
 #[test]
@@ -361,11 +358,9 @@ fn t2_one_stopped_clock_dates_no_payment_back_into_an_outage_of_days() {
     server.set_ahead(72 * HOUR);
     (0..3).for_each(|index| testnet.start(index, server.hooks()));
     testnet.start(3, Hooks::default());
-    expect_failure("tally-3", "paid days after its deadline", || {
-        let began = Instant::now();
-        while began.elapsed() < Duration::from_secs(90) {
-            assert!(testnet.pay(3, &testnet.transfer()).is_err(), "paid days after its deadline");
-            std::thread::sleep(Duration::from_millis(200));
-        }
-    });
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(90) {
+        assert!(testnet.pay(3, &testnet.transfer()).is_err(), "paid days after its deadline");
+        std::thread::sleep(Duration::from_millis(200));
+    }
 }

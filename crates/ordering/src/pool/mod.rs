@@ -77,6 +77,9 @@ impl Pool {
         let dates = self.bundles.dates().chain(self.collector.dates());
         let latest = dates.filter(|&date| date <= view.horizon()).max().unwrap_or_default();
         let timestamp = latest.max(view.clocks.ledger).max(earliest_child_of(parent));
+        if !view.may_order() {
+            return (timestamp, BlockBody::default());
+        }
         let bundles = self.bundles.select(timestamp, chain);
         let bundled: BTreeSet<_> =
             bundles.iter().flat_map(|it| it.batches()).map(BatchKey::of).collect();

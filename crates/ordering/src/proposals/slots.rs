@@ -1,4 +1,4 @@
-//! The leader's blocks on their way to a vote, and the checks of V1 to V4.
+//! The leader's blocks on their way to a vote, and the checks of V1 to V5.
 //!
 //! A block that is certified before this validator gets to it needs no check. Voting never waits
 //! for a batch itself.
@@ -29,6 +29,8 @@ struct Slot {
     proposed: Option<Signed<Proposed>>,
     /// Tells this slot from an earlier one for the same height, whose checks may still be running.
     number: u64,
+    /// V5, as of when it came.
+    is_back_dated: bool,
     is_begun: bool,
     is_checked: bool,
     is_rejected: bool,
@@ -91,6 +93,7 @@ impl Slots {
             block: block.clone(),
             proposed,
             number: self.opened,
+            is_back_dated: view.is_back_dated(&block),
             is_begun: false,
             is_checked: false,
             is_rejected: false,
@@ -183,8 +186,9 @@ impl Slots {
         }
         let may_close = block.header().successor.is_none() || out.is_due(view.may_close_from());
         // A date that we refuse proves no lie: it may be our clock that is wrong.
-        let is_timely =
-            out.is_due(view.earliest_vote_for(&block)) && view.accepts_times_of(&block, &tip);
+        let is_timely = !slot.is_back_dated
+            && out.is_due(view.earliest_vote_for(&block))
+            && view.accepts_times_of(&block, &tip);
         Ok((may_close && is_timely).then_some(block))
     }
 }

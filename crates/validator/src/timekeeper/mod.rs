@@ -10,7 +10,7 @@ mod peers;
 
 use std::time::Duration;
 
-use tidewater_protocol::{Block, Committee, Now, Recipients, Timestamp, Uptime};
+use tidewater_protocol::{Block, Committee, HoldTerms, Now, Recipients, Timestamp, Uptime};
 
 pub use self::peers::{ClockMessage, ClockReport};
 use self::peers::{Peers, REPORT_INTERVAL};
@@ -20,8 +20,11 @@ use crate::{Action, Input, Message, Restored};
 const JUMP_PER_WAIT: u32 = 4;
 /// Unless the jump is large, the wait is at most this, which leaves time for an election within P6.
 const SHORT_WAIT: Duration = Duration::from_secs(4);
-/// A start believes no larger jump from its newest block either. A false one takes twice its size to work off.
+/// A running validator believes no larger jump. A false one takes twice its size to work off.
 const LARGE_JUMP: Duration = Duration::from_secs(24 * 3600);
+/// A start believes an outage of up to this long. Every hold has expired after a longer one, so
+/// nothing more is lost by waiting for the operators.
+const LONGEST_OUTAGE: Duration = HoldTerms::MAX_LIFE;
 /// A validator whose clock is this far from the date cannot tell whether its last commit is fresh (C5).
 const MOST_ERROR: Duration = Duration::from_secs(5);
 
@@ -55,7 +58,6 @@ pub struct ClockReading {
 #[derive(Clone, Debug)]
 pub struct Timekeeper {
     now: Now,
-    wall: Timestamp,
     /// How many times slower than true time the ledger's time runs.
     slowdown: u32,
     /// How far the system clock may jump without a wait: to where it would be had it not been set
@@ -72,8 +74,8 @@ pub struct Timekeeper {
 }
 
 impl Timekeeper {
-    /// A validator cannot tell a long outage from a wrong clock. So after one, the ledger's time goes
-    /// on from the newest block, unless the operator has `confirmed` a later time.
+    /// A validator cannot tell an outage from a wrong clock. So after a very long one, the ledger's time
+    /// goes on from the newest block, unless the operator has `confirmed` a later time.
     pub fn new(
         first: ClockReading,
         restored: &Restored,
@@ -82,12 +84,11 @@ impl Timekeeper {
     ) -> Self {
         let executed = (restored.executed_timestamp, Duration::ZERO);
         let newest = restored.blocks().map(|it| time_and_lead(it)).fold(executed, Ord::max);
-        let limit = newest.0.max(confirmed.unwrap_or_default()) + LARGE_JUMP;
+        let limit = (newest.0 + LONGEST_OUTAGE).max(confirmed.unwrap_or_default() + LARGE_JUMP);
         let parameters = committee.parameters();
         let ledger = newest.0 - parameters.max_clock_skew();
         let mut timekeeper = Self {
-            now: Now { uptime: first.uptime, ledger, date: ledger },
-            wall: first.wall,
+            now: Now { uptime: first.uptime, ledger, date: ledger, wall: first.wall },
             slowdown: 1,
             believed: if newest.0 == Timestamp(0) { first.wall } else { limit },
             jump_shared_at: None,
@@ -107,7 +108,7 @@ impl Timekeeper {
         let slowed = |time: Uptime| Uptime(time.0 / u64::from(self.slowdown));
         let mut ledger = self.now.ledger + slowed(uptime).since(slowed(self.now.uptime));
         let passed = uptime.since(self.now.uptime);
-        let is_steady = wall.gap(self.wall + passed) <= self.tolerance;
+        let is_steady = wall.gap(self.now.wall + passed) <= self.tolerance;
         if !is_steady {
             // Whatever set this clock may have set the peers' too.
             self.peers.forget();
@@ -138,7 +139,7 @@ impl Timekeeper {
         self.slowdown = if date < ledger { 2 } else { 1 };
         // A right clock may trail the ledger by the skew, and that must not show in any block.
         let date = if date.gap(ledger) <= self.tolerance / 2 { ledger } else { date };
-        (self.now, self.wall) = (Now { uptime, ledger, date }, wall);
+        self.now = Now { uptime, ledger, date, wall };
         self.now
     }
 
@@ -188,7 +189,7 @@ impl Timekeeper {
     }
 
     fn report(&self, kind: fn(ClockReport) -> ClockMessage) -> Message {
-        Message::Clocks(kind(ClockReport { ledger: self.now.ledger, wall: self.wall }))
+        Message::Clocks(kind(ClockReport { ledger: self.now.ledger, wall: self.now.wall }))
     }
 
     /// With no system clock to hold them together, validators take the median of their times. A
@@ -217,12 +218,12 @@ impl Timekeeper {
             self.peers.forget();
         }
         self.now.ledger = self.now.ledger.max(block.timestamp() - self.skew);
-        self.read(ClockReading { uptime: self.now.uptime, wall: self.wall });
+        self.read(ClockReading { uptime: self.now.uptime, wall: self.now.wall });
     }
 
     /// What is wrong, as of the last reading.
     pub fn fault(&self) -> Option<ClockFault> {
-        match (self.wall.since(self.now.date), self.now.date.since(self.wall)) {
+        match (self.now.wall.since(self.now.date), self.now.date.since(self.now.wall)) {
             (ahead, _) if ahead > MOST_ERROR => Some(ClockFault::Ahead(ahead)),
             (_, behind) if behind > MOST_ERROR && !self.peers.make_a_quorum(self.now.uptime) => {
                 Some(ClockFault::Behind(behind))
@@ -233,7 +234,7 @@ impl Timekeeper {
 
     /// Whether the ledger's time has parted from the system clock.
     pub fn is_adrift(&self) -> bool {
-        self.wall.gap(self.now.ledger) > self.tolerance
+        self.now.wall.gap(self.now.ledger) > self.tolerance
     }
 }
 

@@ -221,7 +221,10 @@ fn t3_the_time_is_never_further_behind_a_committed_block_than_the_skew() {
 
 #[test]
 fn t3_a_start_long_after_the_newest_block_moves_the_ledger_only_on_the_operators_word() {
-    assert_eq!(Rig::started(4, 23 * HOUR).errors(0).0, 23 * HOUR);
+    for (days, is_believed) in [(1, true), (2, true), (30, true), (31, false)] {
+        let outage = days * 24 * HOUR;
+        assert_eq!(Rig::started(4, outage).errors(0).0, if is_believed { outage } else { -1 });
+    }
     for (confirmed, error) in [(YEAR, YEAR), (YEAR / 2, -1)] {
         let mut rig = Rig { confirmed: Some(at(confirmed)), ..Rig::new(4) };
         rig.start(0..4, YEAR);
