@@ -32,7 +32,8 @@ pub struct AccountStatement {
     pub opening: i128,
     /// The balance when it ended.
     pub closing: i128,
-    /// In the order of the log.
+    /// In the order of the log. Every statement of this period has the same ones, but for those
+    /// that are [booked late](Self::is_booked_late).
     pub lines: Vec<StatementLine>,
     /// Final already and asked for, but dated after the period because a clock was wrong. The
     /// statement that covers their dates will have them as lines.
@@ -92,6 +93,8 @@ struct Row {
     hold: Option<TransferId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     resolver_reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    booked_late: Option<bool>,
 }
 
 impl AccountStatement {
@@ -146,13 +149,20 @@ impl AccountStatement {
         Self { post_dated: of(end..asked.end).lines, back_dated, ..of(asked.start..end) }
     }
 
+    /// Whether a line is dated in the period, but was made after it by the ledger's time, since clocks
+    /// were set back. An earlier statement of the period may lack it.
+    pub fn is_booked_late(&self, line: &StatementLine) -> bool {
+        line.record.date() < self.period.end && self.period.end <= line.record.timestamp
+    }
+
     /// One of its amounts as people read it, such as `-25.00`.
     pub fn decimal(&self, amount: i128) -> String {
         let size = u64::try_from(amount.unsigned_abs()).unwrap_or(u64::MAX);
         format!("{}{}", if amount < 0 { "-" } else { "" }, self.rules.format_amount(size))
     }
 
-    /// The first and the last row hold the two balances.
+    /// The first and the last row hold the two balances. The column `booked_late` is there only if
+    /// a line is.
     pub fn to_csv(&self) -> String {
         let balance_row = |time, balance, memo: &str| Row {
             time: date(time),
@@ -166,18 +176,21 @@ impl AccountStatement {
         };
         let opening = balance_row(self.period.start, self.opening, name);
         let closing = balance_row(self.period.end, self.closing, "closing balance");
+        let has_late = self.lines.iter().any(|it| self.is_booked_late(it));
         let mut writer =
             csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(Vec::new());
         for row in [opening].into_iter().chain(self.rows(&self.lines)).chain([closing]) {
             let (reference, memo) = (harmless_cell(&row.reference), harmless_cell(&row.memo));
-            let row = Row { reference, memo, hold: None, resolver_reference: None, ..row };
+            let booked_late = has_late.then_some(row.booked_late.is_some());
+            let row =
+                Row { reference, memo, hold: None, resolver_reference: None, booked_late, ..row };
             writer.serialize(row).expect("a row is plain data");
         }
         String::from_utf8(writer.into_inner().expect("it writes to memory")).expect("it is text")
     }
 
     fn rows(&self, lines: &[StatementLine]) -> impl Iterator<Item = Row> {
-        lines.iter().map(|StatementLine { record, counterparty, amount, balance }| Row {
+        lines.iter().map(|line @ StatementLine { record, counterparty, amount, balance }| Row {
             time: date(record.date()),
             position: Some(record.position.0),
             id: Some(record.transfer.id()),
@@ -188,6 +201,7 @@ impl AccountStatement {
             memo: record.transfer.memo_text(),
             hold: hold_of(&record.transfer),
             resolver_reference: record.resolver_reference().map(|it| it.to_text()),
+            booked_late: self.is_booked_late(line).then_some(true),
         })
     }
 }

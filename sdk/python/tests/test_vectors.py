@@ -121,6 +121,13 @@ def test_a_period_is_several_stretches_of_the_log_once_dates_have_gone_back() ->
         shown = json.loads(statement.to_json())
         assert [line["position"] for line in shown["lines"]] == period["positions"]
         assert (shown["opening"], shown["closing"]) == (period["opening"], period["closing"])
+    end_us = balance.date_us + 1
+    set_back = replace(Statement.of(usd, balance, records, 0, end_us), until_us=end_us)
+    marks = [line.get("booked_late") for line in json.loads(set_back.to_json())["lines"]]
+    assert marks == [None, True]
+    last_cells = [row.split(",")[-1] for row in set_back.to_csv().splitlines()]
+    assert last_cells == ["booked_late", "false", "false", "true", "false"]
+    assert "booked_late" not in Statement.of(usd, balance, records, 0, balance.date_us).to_csv()
     of, end_us = partial(Statement.of, usd, balance, records[1:]), balance.timestamp_us + 1
     following = with_misdated(of, balance.date_us + 1, end_us, end_us)
     assert [it["position"] for it in json.loads(following.to_json())["back_dated"]] == [2]

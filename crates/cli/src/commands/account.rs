@@ -111,6 +111,7 @@ impl Statement {
 }
 
 const POST_DATED: &str = "Final already, but dated after this period because a clock was wrong";
+const BOOKED_LATE: &str = "What is booked late was dated in this period by clocks that were set back. An earlier statement of it may lack that.";
 const BACK_DATED: &str = "In the opening balance, since clocks were set back. An earlier statement of their dates may lack these";
 
 pub fn show_statement(
@@ -134,6 +135,9 @@ pub fn show_statement(
     rows.push(balance(statement.period.end, statement.closing, "closing balance"));
     let (mut text, height) = (output::table(&rows), statement.height);
     text += &format!("\n\nOf {wallet}. In {currency}. Proven complete up to block {height}.");
+    if statement.lines.iter().any(|it| statement.is_booked_late(it)) {
+        text += &format!("\n{BOOKED_LATE}");
+    }
     for (lines, title) in [(&statement.back_dated, BACK_DATED), (&statement.post_dated, POST_DATED)]
     {
         if !lines.is_empty() {
@@ -146,8 +150,9 @@ pub fn show_statement(
 }
 
 fn row(statement: &AccountStatement, line: &StatementLine) -> [String; 7] {
+    let mark = if statement.is_booked_late(line) { " (booked late)" } else { "" };
     [
-        output::date(line.record.date()).to_string(),
+        format!("{}{mark}", output::date(line.record.date())),
         line.record.position.to_string(),
         statement.decimal(line.amount),
         statement.decimal(line.balance),

@@ -7,7 +7,6 @@ use std::time::{Duration, SystemTime};
 use tidewater_client::{AccountStatement, Client};
 use tidewater_node::Hooks;
 use tidewater_protocol::{Currency, Height};
-use tidewater_testkit::expect_failure;
 
 use crate::clocks::pay_with_sdk;
 use crate::harness::{Testnet, payer, wait_until};
@@ -59,9 +58,19 @@ fn t2_statements_that_follow_each_other_show_a_payment_that_was_dated_back() {
 }
 
 #[test]
-fn t2_a_period_that_was_proven_never_gains_a_line() {
-    let (first, _, [again, _]) = pay_into_a_proven_period();
-    expect_failure("known-14", "it has gained a line", || {
-        assert_eq!(first.lines.len(), again.lines.len(), "it has gained a line");
-    });
+fn t2_a_period_that_was_proven_gains_only_lines_that_are_marked_as_booked_late() {
+    let (first, late, [again, next]) = pay_into_a_proven_period();
+    let lines = |statement: &AccountStatement| {
+        serde_json::to_value(statement).unwrap()["lines"].as_array().unwrap().clone()
+    };
+    let (marked, unmarked): (Vec<_>, Vec<_>) =
+        lines(&again).into_iter().partition(|it| it["booked_late"] == true);
+    assert_eq!(unmarked, lines(&first));
+    assert!(!marked.is_empty() && again.lines.last().unwrap().record.height == late);
+    assert!(lines(&next).iter().all(|it| it.get("booked_late").is_none()));
+
+    let csv = again.to_csv();
+    assert!(csv.lines().next().unwrap().ends_with(",memo,booked_late"));
+    assert_eq!(csv.lines().filter(|it| it.ends_with(",true")).count(), marked.len());
+    assert!(!first.to_csv().contains("booked_late"));
 }

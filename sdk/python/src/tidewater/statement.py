@@ -57,7 +57,7 @@ class Statement:
     opening: int
     closing: int
     lines: list[Line]
-    """In the order of the log."""
+    """In the order of the log. All statements of a period agree, but on what `is_booked_late`."""
     post_dated: list[Line] = field(default_factory=list)
     """Final already and asked for, but dated after the period because a clock was wrong."""
     back_dated: list[Line] = field(default_factory=list)
@@ -91,6 +91,13 @@ class Statement:
         period = since_us, until_us
         return cls(latest.wallet, currency, *period, opening, balance, lines, height=latest.height)
 
+    def is_booked_late(self, line: Line) -> bool:
+        """Whether `line` is dated in the period, but was made after it by the ledger's time.
+
+        Clocks were set back then, and an earlier statement of the period may lack it.
+        """
+        return line.record.receipt.date_us < self.until_us <= line.record.receipt.timestamp_us
+
     def to_json(self) -> str:
         return json.dumps(
             {
@@ -108,18 +115,24 @@ class Statement:
         )
 
     def to_csv(self) -> str:
-        """The first and the last row hold the two balances."""
-        writer = csv.DictWriter(text := io.StringIO(), _COLUMNS, extrasaction="ignore")
+        """The first and the last row hold the two balances.
+
+        The column `booked_late` is there only if a line is.
+        """
+        columns = _COLUMNS + ["booked_late"] * any(map(self.is_booked_late, self.lines))
+        writer = csv.DictWriter(text := io.StringIO(), columns, extrasaction="ignore")
         writer.writeheader()
         name = "opening balance" + (" with back-dated movements" if self.back_dated else "")
         writer.writerow(self._balance_row(self.since_us, self.opening, name))
         for row in map(self._row, self.lines):
+            row["booked_late"] = json.dumps("booked_late" in row)
             writer.writerow(row | {it: _harmless(str(row[it])) for it in ["reference", "memo"]})
         writer.writerow(self._balance_row(self.until_us, self.closing, "closing balance"))
         return text.getvalue()
 
     def _balance_row(self, time_us: int, balance: int, memo: str) -> dict[str, str]:
-        return {"time": _date(time_us), "balance": self.currency.format(balance), "memo": memo}
+        row = {"time": _date(time_us), "balance": self.currency.format(balance), "memo": memo}
+        return row | {"booked_late": "false"}
 
     def _row(self, line: Line) -> dict[str, object]:
         receipt, order = line.record.receipt, line.record.transfer.order
@@ -135,7 +148,8 @@ class Statement:
             "memo": _memo_text(order.memo),
         }
         row |= {"hold": line.hold.hex()} if line.hold else {}
-        return row | ({"resolver_reference": reference_text(ended_under)} if ended_under else {})
+        row |= {"resolver_reference": reference_text(ended_under)} if ended_under else {}
+        return row | ({"booked_late": True} if self.is_booked_late(line) else {})
 
 
 def with_misdated(

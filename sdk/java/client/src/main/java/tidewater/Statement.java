@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  *
  * @param until no later than the newest block that the proof covers
  * @param height that block. A later one is dated in the period only if the validators' clocks are set back
- * @param lines in the order of the log
+ * @param lines in the order of the log. All statements of a period agree, but on what {@link #isBookedLate}
  * @param postDated final already and asked for, but dated after the period because a clock was wrong
  * @param backDated made in the period by the ledger's time, but dated before it. They count in {@code opening}
  */
@@ -41,6 +41,7 @@ public record Statement(
       new DateTimeFormatterBuilder().appendInstant(6).toFormatter();
   /** Dates go back only from one that is 6 s or more ahead of the validators' clocks. */
   private static final Duration MOST_AHEAD = Duration.ofSeconds(5);
+  private static final String BOOKED_LATE = "booked_late";
   private static final List<String> COLUMNS =
       List.of("time", "position", "id", "reference", "counterparty", "amount", "balance", "memo");
 
@@ -137,6 +138,15 @@ public record Statement(
     return sides;
   }
 
+  /**
+   * Whether a line is dated in the period, but was made after it by the ledger's time. Clocks were
+   * set back then, and an earlier statement of the period may lack it.
+   */
+  public boolean isBookedLate(Line line) {
+    Receipt receipt = line.record.receipt();
+    return receipt.date().isBefore(until) && !receipt.time().isBefore(until);
+  }
+
   /** In the form of sdk/README.md. */
   public String toJson() {
     var json = Json.MAPPER.createObjectNode();
@@ -153,7 +163,7 @@ public record Statement(
     return json.toString();
   }
 
-  private static void addAll(ArrayNode array, List<Line> lines) {
+  private void addAll(ArrayNode array, List<Line> lines) {
     for (Line line : lines) {
       var object = array.addObject();
       List<String> cells = line.cells();
@@ -161,16 +171,22 @@ public record Statement(
       object.put("position", line.record.receipt().position());
       line.hold().ifPresent(id -> object.put("hold", id.toString()));
       line.record.resolverReference().ifPresent(it -> object.put("resolver_reference", it.toString()));
+      if (isBookedLate(line)) {
+        object.put(BOOKED_LATE, true);
+      }
     }
   }
 
   /** In the form of sdk/README.md: the first and the last row hold the two balances. */
   public String toCsv() {
     String name = "opening balance" + (backDated.isEmpty() ? "" : " with back-dated movements");
-    var rows = new ArrayList<>(List.of(COLUMNS, balanceRow(since, opening, name)));
-    lines.forEach(line -> rows.add(line.cells()));
-    rows.add(balanceRow(until, closing, "closing balance"));
-    return rows.stream().map(Statement::csvRow).collect(Collectors.joining());
+    boolean hasLate = lines.stream().anyMatch(this::isBookedLate);
+    BiFunction<List<String>, Object, String> row =
+        (cells, mark) -> csvRow(cells) + (hasLate ? "," + mark : "") + "\r\n";
+    var text = new StringBuilder(row.apply(COLUMNS, BOOKED_LATE));
+    text.append(row.apply(balanceRow(since, opening, name), false));
+    lines.forEach(line -> text.append(row.apply(line.cells(), isBookedLate(line))));
+    return text.append(row.apply(balanceRow(until, closing, "closing balance"), false)).toString();
   }
 
   private static List<String> balanceRow(Instant time, BigDecimal balance, String memo) {
@@ -179,7 +195,7 @@ public record Statement(
   }
 
   private static String csvRow(List<String> cells) {
-    return cells.stream().map(Statement::csvCell).collect(Collectors.joining(",", "", "\r\n"));
+    return cells.stream().map(Statement::csvCell).collect(Collectors.joining(","));
   }
 
   /**

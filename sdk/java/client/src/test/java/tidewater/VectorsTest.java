@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -237,6 +238,12 @@ class VectorsTest {
       assertEquals(text(period, "closing"), statement.closing().toPlainString());
     }
     var since = balance.date().plusSeconds(1);
+    Statement setBack = Statement.of(usd, balance, records, Instant.EPOCH, since);
+    assertEquals(List.of(false, true), setBack.lines().stream().map(setBack::isBookedLate).toList());
+    assertEquals(2, setBack.toJson().split("\"booked_late\":true").length);
+    var lastCells = setBack.toCsv().lines().map(it -> it.substring(it.lastIndexOf(',') + 1));
+    assertEquals(List.of("booked_late", "false", "false", "true", "false"), lastCells.toList());
+    assertFalse(Statement.of(usd, balance, records, Instant.EPOCH, balance.date()).toCsv().contains("booked_late"));
     var next = new History.Period<>(balance.time().plusSeconds(1), balance, records.subList(1, 3));
     Statement statement = Statement.of(usd, next, since, next.end());
     assertEquals(List.of(records.get(2)), statement.backDated().stream().map(it -> it.record()).toList());

@@ -99,6 +99,7 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     out.begin("RltdPties").begin(isDebit ? "CdtrAcct" : "DbtrAcct");
     out.put("Id/Othr/Id", other.substring(0, MAX_ACCOUNT_ID)).put("Prxy/Id", other).end().end();
     returned.ifPresent(it -> out.put("RtrInf/Rsn/Cd", it.reason()));
-    out.end().end().put("AddtlNtryInf", "transfer " + receipt.id()).end();
+    String mark = statement.isBookedLate(line) ? ", booked late" : "";
+    out.end().end().put("AddtlNtryInf", "transfer " + receipt.id() + mark).end();
   }
 }
