@@ -31,11 +31,11 @@ pub struct EpochWatch {
 impl EpochWatch {
     pub fn new(roster: Roster) -> Self {
         Self {
+            pledges: Pledges::new(&roster.committee),
             roster,
             ballots: BTreeMap::new(),
             below_lock: BTreeSet::new(),
             well_grounded: BTreeSet::new(),
-            pledges: Pledges::default(),
             blocks: Vec::new(),
             signed: BTreeSet::new(),
             handover: None,

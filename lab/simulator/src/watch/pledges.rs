@@ -61,6 +61,11 @@ impl Allowances {
 }
 
 impl Pledges {
+    /// No block of the epoch can order a batch that had expired before its root.
+    pub fn new(committee: &Committee) -> Self {
+        Self { committed_until: committee.root_timestamp(), ..Self::default() }
+    }
+
     pub fn on_send(
         &mut self,
         sender: ValidatorIndex,
