@@ -1,10 +1,13 @@
 //! What `accept-loss` leaves in the data folder, the archive and the signer. It holds for one epoch
 //! (S11, H11).
 
-use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
+use std::{fs, io};
 
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
 use tidewater_protocol::{Digest, Epochs, Rank, SignerSet, Timestamp};
@@ -17,12 +20,10 @@ use crate::{FileError, NodeConfig, NodeError};
 const FILE: &str = "accepted-loss";
 /// Room for a third of the largest committee.
 const MOST_BYTES: u64 = 64 << 10;
-/// A signer that runs, and fails to answer so often in a row, never will.
-const MOST_FAILURES: u32 = 3;
 /// So many earlier acceptances are remembered, since the signer's record must fit a page.
 const MOST_ANCESTORS: usize = 16;
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize, BorshSerialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct AcceptedLoss {
     /// The hash of the handover that began that epoch, or of genesis.
@@ -36,6 +37,32 @@ pub(crate) struct AcceptedLoss {
     acceptance: Option<Acceptance>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     lineage: Option<Lineage>,
+}
+
+/// How a file holds a record. A changed digit would leave it well formed.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "it is no record of a loss")]
+enum Stored<T> {
+    Checked {
+        record: T,
+        checksum: Digest,
+    },
+    /// As 5a038357 wrote it.
+    Bare(T),
+}
+
+fn encode<T: Serialize + BorshSerialize>(record: T) -> Vec<u8> {
+    let checksum = Digest::of(FILE, &record);
+    serde_json::to_vec(&Stored::Checked { record, checksum }).expect("a record is plain data")
+}
+
+fn decode<T: DeserializeOwned + BorshSerialize>(bytes: &[u8]) -> serde_json::Result<T> {
+    match serde_json::from_slice(bytes)? {
+        Stored::Checked { record, checksum } if checksum != Digest::of(FILE, &record) => {
+            Err(serde::de::Error::custom("its checksum is wrong"))
+        }
+        Stored::Checked { record, .. } | Stored::Bare(record) => Ok(record),
+    }
 }
 
 /// A record in the archive.
@@ -138,7 +165,7 @@ impl AcceptedLoss {
     /// A damaged file counts as none, since the signer has a copy for as long as it matters.
     pub(crate) fn read(data: &Path) -> Option<Self> {
         let path = data.join(FILE);
-        let read = path.exists().then(|| parse_file(&path, |text| serde_json::from_str(text)))?;
+        let read = path.exists().then(|| parse_file(&path, |text| decode(text.as_bytes())))?;
         read.inspect_err(|error| tracing::warn!(%error, "going by the signer's copy")).ok()
     }
 
@@ -150,7 +177,7 @@ impl AcceptedLoss {
 
     /// An archive without it would pass for one from before the loss.
     pub(crate) fn keep_archived(&self, identity: &Identity, archive: &dyn Objects) {
-        if Self::archived(identity, archive).as_ref() != Some(self)
+        if read_object(identity, archive).is_none_or(|it| it != self.to_object(identity))
             && let Err(error) = self.put(identity, archive)
         {
             tracing::debug!(%error, "cannot archive the accepted loss yet");
@@ -158,9 +185,12 @@ impl AcceptedLoss {
     }
 
     fn put(&self, identity: &Identity, archive: &dyn Objects) -> Result<(), FileError> {
-        let (name, copy) = (object_name(identity), (self.checksum(identity), self));
-        let bytes = serde_json::to_vec(&copy).map(Into::into).map_err(Into::into);
-        archive.put(&name, &mut [bytes].into_iter()).in_file(name.as_ref())
+        let (name, bytes) = (object_name(identity), self.to_object(identity));
+        archive.put(&name, &mut [Ok(bytes.into())].into_iter()).in_file(name.as_ref())
+    }
+
+    fn to_object(&self, identity: &Identity) -> Vec<u8> {
+        encode((self.owner_tag(identity), self))
     }
 
     /// The archive's copy. An archive that is down stops no start.
@@ -173,9 +203,8 @@ impl AcceptedLoss {
 
     /// Whatever record the archive has.
     pub(crate) fn find_in(identity: &Identity, archive: &dyn Objects) -> Option<Archived> {
-        let read = archive.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed).ok()?;
-        Some(match serde_json::from_slice::<(Digest, Self)>(&read) {
-            Ok((checksum, loss)) if checksum == loss.checksum(identity) => Archived::Own(loss),
+        Some(match decode::<(Digest, Self)>(&read_object(identity, archive)?) {
+            Ok((tag, loss)) if tag == loss.owner_tag(identity) => Archived::Own(loss),
             Ok((_, loss)) => Archived::Foreign(loss),
             Err(_) => Archived::Damaged,
         })
@@ -220,7 +249,8 @@ impl AcceptedLoss {
         epochs.includes(self.handover) || self.handover == epochs.first().genesis_hash()
     }
 
-    fn checksum(&self, identity: &Identity) -> Digest {
+    /// Tells this member's copy from another's.
+    fn owner_tag(&self, identity: &Identity) -> Digest {
         Digest::of(
             FILE,
             &(identity.keyring.first().storage_secret(), self.handover, &self.left_out),
@@ -229,7 +259,7 @@ impl AcceptedLoss {
 
     pub(crate) fn write(&self, data: &Path) -> Result<(), FileError> {
         let (path, new) = (data.join(FILE), data.join(FILE).with_extension("new"));
-        write_file(&new, serde_json::to_string(self).in_file(&path)?)?;
+        write_file(&new, encode(self))?;
         fs::rename(new, &path).and_then(|()| create_folder(data)).in_file(&path)
     }
 
@@ -243,33 +273,57 @@ pub(crate) struct LateRecall {
     seat: Seat,
     /// What the start went by.
     assumed: Option<AcceptedLoss>,
-    /// How often it has failed to answer, while its own connection stayed up.
-    pub(crate) failures: u32,
 }
 
 impl LateRecall {
     pub(crate) fn new(seat: Seat, assumed: Option<AcceptedLoss>) -> Self {
-        Self { seat, assumed, failures: 0 }
+        Self { seat, assumed }
     }
 
-    /// Whether the start was right, if that can be told. Call it whenever the signer has shown its mark.
-    pub(crate) fn confirms(&mut self, custody: &Custody) -> Option<bool> {
-        // It is of an earlier release, which does not know the question, and accepts no such loss.
-        if self.failures >= MOST_FAILURES {
-            return Some(true);
-        }
+    /// Whether the start was right. Call it whenever the signer has shown its mark, until it can tell.
+    pub(crate) fn confirms(&self, custody: &Custody) -> io::Result<bool> {
         match AcceptedLoss::recall(custody, &self.seat) {
-            Ok(recalled) => Some(recalled.is_none() || recalled == self.assumed),
+            Ok(recalled) => Ok(recalled.is_none() || recalled == self.assumed),
             // The next start decides whether it can do without the record.
-            Err(NodeError::DamagedLossRecord) => Some(false),
-            Err(_) => {
-                self.failures += 1;
-                None
-            }
+            Err(NodeError::DamagedLossRecord) => Ok(false),
+            Err(error) => Err(io::Error::other(format!(
+                "it has not said whether a loss was accepted, which one of an earlier release cannot: {error}"
+            ))),
         }
     }
 }
 
+fn read_object(identity: &Identity, archive: &dyn Objects) -> Option<Bytes> {
+    archive.get(&object_name(identity), 0..MOST_BYTES, Caching::Bypassed).ok()
+}
+
 fn object_name(identity: &Identity) -> String {
     format!("{}/{FILE}", Archive::prefix_of(identity.of_folder()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{Height, Round, ValidatorIndex};
+
+    use super::*;
+
+    #[test]
+    fn h12_no_flipped_bit_gives_another_record() {
+        let acceptance = Acceptance { id: 41, kept: (Round(12), Height(345)) };
+        let (accepted_at, ancestors) = (Timestamp(6_789), vec![acceptance]);
+        let loss = AcceptedLoss {
+            handover: Digest([0xab; 32]),
+            left_out: SignerSet::from_iter([ValidatorIndex(2)]),
+            drop_id: Some(77),
+            acceptance: Some(acceptance),
+            lineage: Some(Lineage { accepted_at, is_first: false, ancestors }),
+        };
+        let sound = encode(&loss);
+        assert!(decode::<AcceptedLoss>(&sound).unwrap() == loss);
+        for bit in 0..8 * sound.len() {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(decode::<AcceptedLoss>(&bytes).ok().is_none_or(|it| it == loss), "{bit}");
+        }
+    }
 }

@@ -62,20 +62,20 @@ impl Signer {
         let observe = move |news: Result<&Status, &io::Error>| {
             // H12: the core hears of no mark until it is known whether a loss was accepted.
             let mut recall = recall.lock();
-            match (&mut *recall, news) {
-                (Some(late), Ok(_)) => match late.confirms(&for_recall) {
-                    Some(true) => *recall = None,
-                    Some(false) => {
-                        tracing::warn!(
-                            "the signer knows of an accepted loss that the start did not"
-                        );
-                        return core.tell_core(Input::Restartable);
-                    }
-                    None => return,
-                },
-                (Some(late), Err(_)) => late.failures = 0,
-                (None, _) => {}
-            }
+            let confirmed =
+                recall.as_ref().filter(|_| news.is_ok()).map(|it| it.confirms(&for_recall));
+            let news = match &confirmed {
+                Some(Ok(true)) => {
+                    *recall = None;
+                    news
+                }
+                Some(Ok(false)) => {
+                    tracing::warn!("the signer knows of an accepted loss that the start did not");
+                    return core.tell_core(Input::Restartable);
+                }
+                Some(Err(error)) => Err(error),
+                None => news,
+            };
             if let Some(contact) = known.lock().hear(news) {
                 core.tell_core(Input::Signer(contact.into()));
             }

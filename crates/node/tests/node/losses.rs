@@ -22,7 +22,7 @@ use crate::signers::move_signer_out;
 
 const OTHERS: [usize; 3] = [1, 2, 3];
 
-fn pay(testnet: &Testnet, index: usize) -> Transfer {
+pub fn pay(testnet: &Testnet, index: usize) -> Transfer {
     let transfer = testnet.transfer();
     wait_until("it is paid", || testnet.pay(index, &transfer).is_ok());
     transfer
@@ -238,7 +238,7 @@ fn h11_a_member_whose_record_of_the_loss_is_damaged_starts_and_still_leaves_the_
 }
 
 /// Returns what puts the folder back as it is now.
-fn back_up(folder: &Path) -> impl FnOnce() + use<> {
+pub fn back_up(folder: &Path) -> impl FnOnce() + use<> {
     let (folder, image) = (folder.to_owned(), folder.with_extension("image"));
     assert!(Command::new("cp").arg("-a").args([&folder, &image]).status().unwrap().success());
     move || fs::remove_dir_all(&folder).and_then(|()| fs::rename(image, folder)).unwrap()
