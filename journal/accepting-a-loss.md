@@ -24,7 +24,7 @@ That guards against accidents only. Before the new epoch, [greetings from that m
 | Jump to far higher rounds, so that the new branch outranks the old. | Seals and signed results have no round, and they stop validators too (Z4, R4). It also changes the rules that the model checks. |
 | Compare branches before a peer's certificate is taken. | A certificate above one's own height cannot be compared without fetching its chain, and a TC names no block. |
 | A new field in the state of governance for the declarations. | It changes checkpoints, and the answer that clients decode. A key change that changes nothing already ends an epoch, and already limits how often one member can. |
-| Give no receipt after a start until a quorum has answered. | A lone validator that is rebuilt from an archive must give its receipts (A3). So it withholds them only for 3 s, and while members shun it. [losses-1](bugs/losses-1-a-lone-member-gives-void-receipts.md) is what remains. |
+| Give no receipt after a start until a quorum has answered. | A lone validator that is rebuilt from an archive must give its receipts (A3). So it withholds them only for 3 s, and while members shun it. That left [losses-1](bugs/losses-1-a-lone-member-gives-void-receipts.md), which [witnesses](witnesses.md) have closed. |
 
 **Costs.**
 

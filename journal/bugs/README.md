@@ -516,7 +516,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md)
 - [loss-5: a signer that could not be asked was taken to know of no loss](loss-5-a-signer-that-cannot-be-asked.md)
 - [loss-6: a changed digit in the record of a loss let undone blocks in](loss-6-a-changed-digit-in-the-record.md)
-- [losses-1: a member that was left out, and reaches nobody, gives void receipts (open)](losses-1-a-lone-member-gives-void-receipts.md)
+- [losses-1: a member that was left out, and reaches nobody, gives void receipts](losses-1-a-lone-member-gives-void-receipts.md)
 - [members-1: after `accept-loss`, an outbox paid nothing new, and later paid twice](members-1-outboxes-after-a-loss.md)
 - [members-2, known-102: after `accept-loss`, the feed skipped new credits](members-2-feed-skips-credits-after-a-loss.md)
 - [members-3: a member that returns after `accept-loss` halts the recovered network](members-3-returning-member-halts-the-network.md)
@@ -619,7 +619,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [recovery-7: an upgrade stayed in `starting` after the archives were mounted](recovery-7-an-upgrade-without-the-archives.md)
 - [recovery-8: a conversion that was killed at once failed the audit of sound files](recovery-8-a-killed-conversion-fails-the-audit.md)
 - [recovery-9: a history that b1e7e849 had upgraded was called a fork](recovery-9-an-early-move-and-two-releases.md)
-- [relapse-1: a restored member without peers gives undone receipts (open)](relapse-1-an-old-backup-without-peers.md)
+- [relapse-1: a restored member without peers gives undone receipts](relapse-1-an-old-backup-without-peers.md)
 - [repay-4: one failed signer stops all of a connector's wallets (open)](repay-4-one-signer-stops-all-wallets.md)
 - [repay-9: a rejection hid a payment that no outbox had made](repay-9-a-rejection-hides-a-plain-payment.md)
 - [rescue-1: blocks that were held in full went with their incomplete commit](rescue-1-held-blocks-go-with-their-commit.md)

@@ -7,6 +7,6 @@
 **Cause.** `accept-loss` kept the epoch, so the abandoned commit certificates and seals still verified.
 
 **Fix.** The three either wait for the fourth (S11), or do not hear it (H11) until a new epoch has made its certificates void (G15). It then stops by H10.
-It tells clients nothing of its log before members have spoken to it, [unless it reaches too few](losses-1-a-lone-member-gives-void-receipts.md). [The decision](../accepting-a-loss.md) has the costs.
+It tells clients nothing of its log [without witnesses](../witnesses.md). [The decision](../accepting-a-loss.md) has the costs.
 
 **Tests.** `losses::h11_` in the node's tests, and `g15_` in the ledger's.

@@ -6,6 +6,6 @@
 
 **Cause.** It withheld its log, but not its handovers.
 
-**Fix.** H11 covers both. A validator that reaches too few peers therefore gives its handovers only 3 s after its start, and [then gives a lost one too](losses-1-a-lone-member-gives-void-receipts.md).
+**Fix.** H11 covers both. A validator that reaches too few peers therefore gives its handovers only 3 s after its start, and then gives a lost one too. **That part is still open,** and [the decision on witnesses](../witnesses.md) says why. `h11_nor_does_it_give_a_lost_handover` is marked.
 
 **Test.** `losses::h3_a_member_that_returns_with_lost_handovers_harms_nobody_and_gives_no_void_receipt`.

@@ -1,6 +1,6 @@
-# relapse-1: a restored member without peers gives undone receipts (open)
+# relapse-1: a restored member without peers gives undone receipts
 
-**Found by** an attempt from outside to break the fixes of tally-1 and keeper-2. No fix has been built.
+**Found by** an attempt from outside to break the fixes of tally-1 and keeper-2.
 
 **How it shows.** In version 6, after the epoch of an accepted loss has ended, a member comes back with data from before the loss, and reaches no peer. It calls an undone transfer applied, as a member that was left out does in losses-1.
 
@@ -8,4 +8,6 @@
 
 **Why those fixes stay.** The first way takes fewer faults than the new ones. Without them, a plain restore halts the network, and a sound member is told to discard its history.
 
-**Test.** It has none of its own. The marked test of losses-1 shows the same answer.
+**Fix.** [No look-up without witnesses](../witnesses.md), and a member that has seen no new commit since its start is none.
+
+**Test.** `h11_nor_do_two_that_hear_only_each_other`.

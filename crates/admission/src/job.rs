@@ -152,6 +152,11 @@ impl LookUp {
         self.conclude(|_, _| Finding::NotLookedUp)
     }
 
+    /// Gives up, because the validator cannot tell whether its log is the network's (H11).
+    pub fn withhold(self) -> LookedUp {
+        self.conclude(|_, _| Finding::Unreadable)
+    }
+
     fn conclude(self, find: impl Fn(TransferId, Clue) -> Finding) -> LookedUp {
         let findings = self.repeats.into_iter().map(|(id, clue)| (id, find(id, clue)));
         LookedUp { purpose: self.purpose, findings: findings.collect() }

@@ -154,8 +154,8 @@ impl AdmissionDriver {
 
     /// An old transfer is cheap to send again, and its receipt may lie in the archive.
     async fn look_up(self: Arc<Self>, caller: Caller, look_up: LookUp) {
-        if !self.queries.may_tell_of_log().await {
-            return self.step(|machine, _| machine.on_looked_up(look_up.decline()));
+        if !self.queries.wait_for_witnesses().await {
+            return self.step(|machine, _| machine.on_looked_up(look_up.withhold()));
         }
         let (reader, job) = (self.queries.reader.clone(), look_up.clone());
         let read = async {
@@ -167,6 +167,9 @@ impl AdmissionDriver {
     }
 
     fn look_up_again(self: &Arc<Self>, look_up: LookUp) {
+        if !self.queries.may_tell_of_log() {
+            return;
+        }
         let Ok(turn) = self.own_look_ups.clone().try_acquire_owned() else { return };
         let this = self.clone();
         self.queries.run_blocking(move || {

@@ -1,6 +1,6 @@
 //! The validator as the client API sees it.
 //!
-//! What is in the log is true for ever, so it is told even by a validator that lags. What is
+//! What is in the log is told even by a validator that lags, if it has witnesses (H11). What is
 //! *not* there, and what is the latest, it says only once it has confirmed that it is current (C9).
 
 use std::sync::Arc;
@@ -104,7 +104,7 @@ impl Backend for NodeBackend {
     }
 
     async fn confirm_not_left_out(&self) -> Result<(), Unavailable> {
-        self.0.queries.may_tell_of_log().await.then_some(()).ok_or(Unavailable::Behind)
+        self.0.queries.may_tell_of_handovers().await.then_some(()).ok_or(Unavailable::Behind)
     }
 
     fn epochs(&self) -> Epochs {
@@ -130,6 +130,9 @@ impl Backend for NodeBackend {
     }
 
     async fn transfer(&self, caller: &Caller, id: TransferId) -> Result<Lookup, Unavailable> {
+        if !self.0.queries.wait_for_witnesses().await {
+            return Ok(Lookup::Behind);
+        }
         let look_up =
             async || Ok(once_signed(|| self.look_up(caller, id)).await?.unwrap_or(Lookup::Behind));
         match look_up().await? {
@@ -412,7 +415,9 @@ impl NodeBackend {
         caller: &Caller,
         read: impl FnOnce(&Reader, &Pen) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Unavailable> {
-        self.confirm_not_left_out().await?;
+        if !self.0.queries.wait_for_witnesses().await {
+            return Err(Unavailable::Behind);
+        }
         let (parts, reader) = (self.0.clone(), self.0.queries.reader.clone());
         caller.read(move || read(&reader, &Pen(parts.seat(), parts))).await?.map_err(explain)
     }

@@ -87,7 +87,14 @@ impl Node {
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
         let signer = Signer::connect(custody, recall, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::at_start());
-        let queries = Queries::new(reader, progress, &clock, runtime.handle().clone());
+        let queries = Queries::new(
+            reader,
+            progress,
+            config.is_alone,
+            &clock,
+            &mailboxes,
+            runtime.handle().clone(),
+        );
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let rosters = Rosters::new(&identity.genesis, &config.peers);
         let roster = rosters.make(&seat, &[], &memory.sizes);

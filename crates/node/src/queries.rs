@@ -3,16 +3,22 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidewater_replica::Reader;
-use tidewater_validator::{Hindrance, Status};
+use tidewater_validator::{Hindrance, Input, Status};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::clock::Clock;
+use crate::mailboxes::Mailboxes;
 use crate::reception::Reception;
 
 /// The core reports at least once a second, so this long without a report means that it hangs.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// How long a reader waits for witnesses: enough for links to come up after a start, or for a handover.
+const WITNESS_WAIT: Duration = Duration::from_secs(3);
+/// Meanwhile it asks this often.
+const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The status that the core last published.
 pub(crate) struct Progress {
@@ -41,7 +47,12 @@ impl Progress {
 pub(crate) struct Queries {
     pub(crate) reader: Reader,
     pub(crate) progress: watch::Receiver<Progress>,
+    /// Whether the operator has it tell of its log without witnesses.
+    is_alone: bool,
+    /// When a reader was last turned away for lack of them.
+    unwitnessed_at: Arc<Mutex<Option<Instant>>>,
     pub(crate) clock: Arc<Clock>,
+    mailboxes: Arc<Mailboxes>,
     runtime: Handle,
 }
 
@@ -49,10 +60,13 @@ impl Queries {
     pub(crate) fn new(
         reader: Reader,
         progress: watch::Receiver<Progress>,
+        is_alone: bool,
         clock: &Arc<Clock>,
+        mailboxes: &Arc<Mailboxes>,
         runtime: Handle,
     ) -> Self {
-        Self { reader, progress, clock: clock.clone(), runtime }
+        let (unwitnessed_at, clock, mailboxes) = (Arc::default(), clock.clone(), mailboxes.clone());
+        Self { reader, progress, is_alone, unwitnessed_at, clock, mailboxes, runtime }
     }
 
     /// The status runs out by itself, so that a core that has paused or hangs vouches for nothing.
@@ -67,11 +81,38 @@ impl Queries {
         self.is_caught_up() && self.progress.borrow().is_member
     }
 
-    /// Whether clients may be told what its log holds (H11). Just after a start, this waits to see.
-    pub(crate) async fn may_tell_of_log(&self) -> bool {
+    /// Whether clients may be told its handovers (H11). Just after a start, this waits to see. It takes
+    /// no witnesses, since operators must agree on the newest handover just when the network stands still.
+    pub(crate) async fn may_tell_of_handovers(&self) -> bool {
         let mut progress = self.progress.clone();
         let known = progress.wait_for(|it| it.reception != Reception::Unknown).await;
         known.is_ok_and(|it| it.reception == Reception::Usual)
+    }
+
+    /// Whether clients may be told what its log holds (H11). If not, it looks for witnesses.
+    pub(crate) fn may_tell_of_log(&self) -> bool {
+        let until = self.progress.borrow().status.witnessed_until;
+        let may_tell = self.is_alone || self.clock.now().uptime < until;
+        if !may_tell {
+            self.mailboxes.tell_core(Input::FindWitnesses);
+        }
+        may_tell
+    }
+
+    /// The same, after a wait for them. If that has just been in vain, the client is better served
+    /// elsewhere, and hears so at once.
+    pub(crate) async fn wait_for_witnesses(&self) -> bool {
+        let (began, mut progress) = (Instant::now(), self.progress.clone());
+        while !self.may_tell_of_log() {
+            let was_in_vain =
+                self.unwitnessed_at.lock().is_some_and(|at| at.elapsed() < WITNESS_WAIT);
+            let news = tokio::time::timeout(WITNESS_POLL_INTERVAL, progress.changed());
+            if was_in_vain || began.elapsed() >= WITNESS_WAIT || matches!(news.await, Ok(Err(_))) {
+                *self.unwitnessed_at.lock() = Some(Instant::now());
+                return false;
+            }
+        }
+        true
     }
 
     /// Does something brief after `delay`, with no thread waiting meanwhile.

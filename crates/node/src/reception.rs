@@ -1,4 +1,4 @@
-//! Whether the others may have gone on without this validator, and without its last blocks (H11).
+//! Whether the others seem to have left this validator out (H11). It then says so, and gives no handover.
 //!
 //! Members that have left it out say nothing to it, and what those of a later epoch say is dropped.
 //! Any quorum without it includes one of any f others. So once f have spoken, there is no such quorum.
@@ -18,7 +18,7 @@ const MESSAGE_LIFETIME: Duration = Duration::from_secs(6);
 pub(crate) enum Reception {
     /// It has only just started.
     Unknown,
-    /// Members speak to it, or too few are in reach to tell. Its log may be all that is left then.
+    /// Members speak to it, or too few are in reach to tell.
     Usual,
     /// Members are connected, and keep silent.
     Shunned,

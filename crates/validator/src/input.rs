@@ -46,6 +46,8 @@ pub enum Input {
     Declare(Transfer),
     /// Somebody waits for an [`Event::Current`](crate::Event) as of now, or later.
     ConfirmCurrent,
+    /// A reader waits for [`Status::witnessed_until`](crate::Status::witnessed_until) to rise (H11).
+    FindWitnesses,
     /// The operator wants to stop this validator, and asks for a turn at maintenance (C10).
     /// Those who stay must also be enough for the next committee.
     TurnWanted(Box<NextQuorum>),

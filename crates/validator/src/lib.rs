@@ -40,6 +40,7 @@ mod signing;
 mod timekeeper;
 mod uplink;
 mod validator;
+mod witnesses;
 
 pub use action::{Action, Event, Refusal};
 pub use catch_up::{CatchUpMessage, ChainCheck, CheckedChain};

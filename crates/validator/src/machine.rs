@@ -59,6 +59,8 @@ pub struct Status {
     pub voting_peers: SignerSet,
     /// From this time on it is behind, unless it has seen another commit.
     pub silent_from: Uptime,
+    /// Until this time it may tell of its log, since the others have not gone on without it (H11).
+    pub witnessed_until: Uptime,
     /// The newest final block.
     pub committed: Tip,
     /// The newest executed block.

@@ -57,6 +57,8 @@ pub(crate) struct ReadinessTracker {
     /// When the first commit came while the signer was away.
     first_unsigned_commit_at: Option<Uptime>,
     silent_from: Uptime,
+    /// Until when it is known that the others have not gone on without it (H11).
+    witnessed_until: Uptime,
     /// The last silence ends with the execution of a block that is dated no earlier.
     resumes_at: Timestamp,
     disk_full_until: Uptime,
@@ -75,6 +77,14 @@ impl ReadinessTracker {
 
     pub fn silent_from(&self) -> Uptime {
         self.silent_from
+    }
+
+    pub fn witnessed_until(&self) -> Uptime {
+        self.witnessed_until
+    }
+
+    pub fn on_witnessed(&mut self, until: Uptime) {
+        self.witnessed_until = self.witnessed_until.max(until);
     }
 
     /// A commit may have waited in a socket, or come by catch-up. So it counts from its block's

@@ -21,9 +21,13 @@ pub struct Node {
     /// Exit when standard input closes, so as not to outlive the program that started it.
     #[arg(long)]
     exit_with_stdin: bool,
-    /// Believe the system's date, even if it is over a day after the newest block.
+    /// Believe the system's date, even if it is over 30 days after the newest block.
     #[arg(long)]
     confirm_date: bool,
+    /// Give receipts even if too few members answer, as from the only archive that is left. If the
+    /// others have accepted a loss, some may have been undone.
+    #[arg(long)]
+    alone: bool,
 }
 
 impl Node {
@@ -32,6 +36,7 @@ impl Node {
         if self.confirm_date {
             config.confirmed_date = Some(Date::of(SystemTime::now()));
         }
+        config.is_alone = self.alone;
         if self.exit_with_stdin {
             // That archives nothing, so it is no clean stop (A1).
             exit_with_stdin(1);

@@ -47,6 +47,7 @@ pub(crate) struct Inbox {
     epochs: Option<Epochs>,
     /// However many readers wait, the core is told once.
     is_confirmation_wanted: bool,
+    are_witnesses_wanted: bool,
     lanes: [Turns<ValidatorIndex, Arrival>; 3],
     transfers: VecDeque<Arrival>,
     /// How many have been pushed since the core last looked.
@@ -58,6 +59,7 @@ impl Inbox {
         self.unseen += 1;
         match arrival {
             Arrival::Local(Input::ConfirmCurrent) => self.is_confirmation_wanted = true,
+            Arrival::Local(Input::FindWitnesses) => self.are_witnesses_wanted = true,
             Arrival::Local(..) | Arrival::Answer(..) | Arrival::Speakers(_) => {
                 self.local.push_back(arrival)
             }
@@ -100,6 +102,8 @@ impl Inbox {
         taken.extend(speakers.map(Arrival::Speakers));
         let is_wanted = std::mem::take(&mut self.is_confirmation_wanted);
         taken.extend(is_wanted.then_some(Arrival::Local(Input::ConfirmCurrent)));
+        let is_wanted = std::mem::take(&mut self.are_witnesses_wanted);
+        taken.extend(is_wanted.then_some(Arrival::Local(Input::FindWitnesses)));
         take_turn(taken, || self.local.pop_front());
         for lane in &mut self.lanes {
             take_turn(taken, || lane.pop());

@@ -30,9 +30,12 @@ pub struct NodeConfig {
     /// A file of handovers that the operator has checked, to start from instead of from genesis.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trusted_handovers: Option<PathBuf>,
-    /// Today, after the whole network was down for more than a day (T3).
+    /// Today, after the whole network was down for more than 30 days (T3).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub confirmed_date: Option<Date>,
+    /// Whether to tell of the log without witnesses (H11). No file can set it, so it lasts one start.
+    #[serde(skip)]
+    pub is_alone: bool,
     /// The signer that has the voting key.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub signer: Option<SignerConfig>,
@@ -152,6 +155,7 @@ impl Default for NodeConfig {
             mark: None,
             trusted_handovers: None,
             confirmed_date: None,
+            is_alone: false,
             signer: None,
             peers: PeersConfig::default(),
             api: ApiConfig::default(),

@@ -28,17 +28,17 @@ pub fn pay(testnet: &Testnet, index: usize) -> Transfer {
     transfer
 }
 
-fn has_receipt(testnet: &Testnet, index: usize, transfer: &Transfer) -> bool {
+pub fn has_receipt(testnet: &Testnet, index: usize, transfer: &Transfer) -> bool {
     let found = testnet.ask(index, async |it| it.transfer(transfer.id()).await);
     matches!(found, Ok(Lookup::Settled(..)))
 }
 
 /// All are stopped, and only member 0 holds the payment that is returned.
-fn after_a_loss(testnet: Testnet, lost_blocks: usize) -> (Testnet, Transfer) {
+pub fn after_a_loss(testnet: Testnet, lost_blocks: usize) -> (Testnet, Transfer) {
     after_a_loss_of(testnet, 0, lost_blocks)
 }
 
-fn after_a_loss_of(
+pub fn after_a_loss_of(
     mut testnet: Testnet,
     lost_handovers: u32,
     lost_blocks: usize,
@@ -86,7 +86,7 @@ fn start_without_member_0(testnet: &mut Testnet) {
     }
 }
 
-fn go_on_without_member_0(testnet: &mut Testnet) {
+pub fn go_on_without_member_0(testnet: &mut Testnet) {
     start_without_member_0(testnet);
     OTHERS.into_iter().for_each(|index| testnet.wait_for_readiness(index, "ready"));
 }
@@ -295,7 +295,7 @@ fn wait_for_restart(testnet: &mut Testnet, index: usize) {
 }
 
 /// What [`after_a_loss`] has taken from a member.
-fn find_again(testnet: &Testnet, index: usize, part: &str) {
+pub fn find_again(testnet: &Testnet, index: usize, part: &str) {
     let home = testnet.configs[index].data.parent().unwrap();
     _ = fs::remove_dir_all(home.join(part));
     fs::rename(home.with_extension("lost").join(part), home.join(part)).unwrap();
@@ -656,18 +656,6 @@ fn h11_a_member_that_is_left_out_notices_although_it_saw_no_link_go_down() {
 }
 
 #[test]
-fn h11_a_member_that_reaches_nobody_gives_no_void_receipt() {
-    let (mut testnet, void) = after_a_loss(Testnet::write(4), 1);
-    go_on_without_member_0(&mut testnet);
-    OTHERS.into_iter().for_each(|index| testnet.nodes[index] = None);
-    testnet.start(0, Hooks::default());
-    tidewater_testkit::expect_failure("losses-1", "a void receipt", || {
-        wait_until("it has replayed its log", || has_receipt(&testnet, 0, &void));
-        assert!(!has_receipt(&testnet, 0, &void), "it gives a void receipt");
-    });
-}
-
-#[test]
 fn a_loss_is_accepted_only_without_other_members_and_only_if_a_quorum_is_left() {
     let testnet = Testnet::write(4);
     for (names, reason) in [
@@ -856,7 +844,10 @@ fn keep_the_start_of_an_incomplete_commit(
     let mut refusals = drop_all(&testnet);
     // They were stopped at once, so they have seldom had the second that the proof takes.
     if matches!(refusals[..], [NodeError::WouldUndoHeld(..)]) {
+        // Nobody is a witness during a recovery.
+        testnet.configs.iter_mut().for_each(|it| it.is_alone = true);
         (0..remaining).for_each(|index| testnet.start(index, never_joining()));
+        testnet.configs.iter_mut().for_each(|it| it.is_alone = false);
         wait_until("all have it", || {
             (0..remaining).all(|index| has_receipt(&testnet, index, &held))
         });

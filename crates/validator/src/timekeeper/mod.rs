@@ -22,8 +22,8 @@ const JUMP_PER_WAIT: u32 = 4;
 const SHORT_WAIT: Duration = Duration::from_secs(4);
 /// A running validator believes no larger jump. A false one takes twice its size to work off.
 const LARGE_JUMP: Duration = Duration::from_secs(24 * 3600);
-/// A start believes an outage of up to this long. Every hold has expired after a longer one, so
-/// nothing more is lost by waiting for the operators.
+/// A start believes an outage of up to this long. It looks just like a false jump, so operators
+/// must confirm a longer one, which no hold outlives.
 const LONGEST_OUTAGE: Duration = HoldTerms::MAX_LIFE;
 /// A validator whose clock is this far from the date cannot tell whether its last commit is fresh (C5).
 const MOST_ERROR: Duration = Duration::from_secs(5);

@@ -150,6 +150,7 @@ impl Validator {
             }
             Message::ReadIndex(ReadIndexMessage::Reply(poll, height)) => {
                 self.read_index.on_reply(peer, poll, height);
+                self.on_witness(peer, poll, height);
             }
             Message::Handover(HandoverMessage::Share(share)) => self.handover.on_share(peer, share),
             _ => {}

@@ -8,6 +8,7 @@ mod signer;
 mod start;
 #[cfg(test)]
 mod tests;
+mod witnessing;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use crate::prefix::PrefixProver;
 use crate::read_index::ReadIndex;
 use crate::readiness::ReadinessTracker;
 use crate::uplink::Uplink;
+use crate::witnesses::Witnesses;
 use crate::{
     Action, Contact, Event, Execution, HandoverMessage, Hindrance, Input, JobOutcome, Loaded,
     Machine, Missing, Readiness, Refusal, Room, Status, Written, catch_up, handover, history,
@@ -58,6 +60,7 @@ pub struct Validator {
     votes: VoteWatch,
     reported_room: Option<(Room, Option<Refusal>)>,
     read_index: ReadIndex,
+    witnesses: Witnesses,
     signer: Contact,
     handover_hashes: Vec<Digest>,
     handover: handover::Collector,
@@ -129,6 +132,7 @@ impl Machine for Validator {
             hindrance: self.hindrance(),
             voting_peers: self.votes.voters(self.now.uptime),
             silent_from: self.vitals.silent_from(),
+            witnessed_until: self.vitals.witnessed_until(),
             committed: self.chain.committed(),
             executed: self.chain.executed(),
             history: self.wholeness.status(),
@@ -177,6 +181,7 @@ impl Validator {
             }
             Input::Declare(declaration) => self.declare(declaration, actions),
             Input::ConfirmCurrent => self.read_index.request(),
+            Input::FindWitnesses => self.find_witnesses(now, actions),
             Input::TurnWanted(next) => {
                 self.wholeness.turn.require(*next);
                 self.wholeness.turn.on_wanted(now);

@@ -34,6 +34,7 @@ impl Validator {
             rejoined_at.into_iter().for_each(|height| self.vitals.on_rejoined(height));
         }
         self.review_readiness(now, actions);
+        self.take_commits_as_witness();
         let is_caught_up = self.vitals.readiness().is_caught_up();
         self.joiner.sealed = self.seals.checkpoint_ahead();
         self.joiner.observe(self.chain.executed(), is_caught_up, actions);

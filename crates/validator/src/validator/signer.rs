@@ -31,7 +31,11 @@ impl Validator {
                 // S9: after the last block we cannot tell a guest of the present.
                 let is_over = self.handover.is_epoch_over();
                 questions.retain(|&asker, _| !is_over || self.committee.contains(asker));
-                self.read_index.on_mark_read(questions, self.answer_to_polls(), actions);
+                let answer = self.answer_to_polls();
+                if let Some((&question, height)) = questions.get(&self.me).zip(answer) {
+                    self.on_witness(self.me, question, height);
+                }
+                self.read_index.on_mark_read(questions, answer, actions);
             }
             Unsigned::Final(vote) => {
                 let now = self.now.uptime;

@@ -12,6 +12,7 @@ use crate::participation::VoteWatch;
 use crate::prefix::PrefixProver;
 use crate::read_index::ReadIndex;
 use crate::uplink::Uplink;
+use crate::witnesses::Witnesses;
 use crate::{Config, Restored, catch_up, handover, history, results, seals};
 
 impl Validator {
@@ -76,6 +77,7 @@ impl Validator {
             votes: VoteWatch::new(&committee),
             reported_room: None,
             read_index: ReadIndex::new(&committee, me),
+            witnesses: Witnesses::new(&committee),
             signer: restored.signer,
             handover_hashes: restored.handover_hashes.clone(),
             handover: handover::Collector::new(committee.clone(), me),

@@ -113,6 +113,36 @@ fn s8_nor_does_it_count_its_own_answer_until_then() {
     }
 }
 
+/// How many of the others must answer before it may tell of its log.
+fn witnesses_needed(index: u16, restored: Restored, question: Uptime) -> Option<usize> {
+    let mut validator = start(index, restored);
+    handle(&mut validator, Input::FindWitnesses);
+    let is_enough = |member| {
+        for _ in 0..2 {
+            let answer = ReadIndexMessage::Reply(question, Height(0));
+            hear(&mut validator, member, Message::ReadIndex(answer));
+        }
+        validator.status().witnessed_until > START_UPTIME
+    };
+    (1..4).position(is_enough).map(|it| it + 1)
+}
+
+#[test]
+fn h11_it_takes_f_plus_one_witnesses_and_it_is_one_itself_only_if_it_has_rejoined() {
+    let restarted =
+        || Restored { signer: Contact::Present(Mark::default()), ..Restored::default() };
+    assert_eq!(witnesses_needed(0, running(Mark::default()), START_UPTIME), Some(1));
+    assert_eq!(witnesses_needed(0, restarted(), START_UPTIME), Some(2));
+    assert_eq!(witnesses_needed(GUEST, running(Mark::default()), START_UPTIME), Some(2));
+}
+
+#[test]
+fn h11_answers_to_what_this_process_has_not_asked_are_no_witness() {
+    for question in [Uptime(START_UPTIME.0 - 1), Uptime(START_UPTIME.0 + 1)] {
+        assert_eq!(witnesses_needed(0, running(Mark::default()), question), None);
+    }
+}
+
 /// What a validator finds that has executed its epoch's last block.
 fn at_the_end(mark: Mark) -> Restored {
     let configuration = TestNetwork::new(4).committee.configuration().clone();
