@@ -47,5 +47,8 @@ That let us cap it at five tolerances, and leave out the backoff, which liars ca
 
 SEEDS
 
+One seed of seven validators, four of whose system clocks were a year ahead, had no receipt for 11.6 s. That is V5 at work, and outside P6. The check had judged a clock by the date that the validator keeps,
+which ignores such a jump. It now also asks that the system clock be at most a tolerance ahead of that date.
+
 Wide seed 120 reported a signature for a batch that was not on the disk. All had started two days ahead, which is now believed, and a liar then pushed a batch of the true date into a new epoch.
 It had expired before that epoch's root, so the validator rightly signed without storing it. The check excused such batches only from the epoch's first commit on, and now does from its root.

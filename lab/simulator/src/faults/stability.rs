@@ -96,8 +96,12 @@ fn has_quorum(side: &[HostId], hosts: &[Host], world: &Surroundings<'_>) -> bool
 
 fn is_sound(host: &Host, clock_window: &RangeInclusive<i64>, world: &Surroundings<'_>) -> bool {
     let (condition, validator) = (host.condition, host.id.validator);
-    host.awake().is_some_and(|process| clock_window.contains(&process.clock_error_us(world.now())))
-        && world.watch.is_honest(validator)
+    // V5: it orders nothing while its system clock is further ahead, although its date is right.
+    let tolerance = world.watch.newest_roster().committee.parameters().clock_tolerance();
+    host.awake().is_some_and(|process| {
+        clock_window.contains(&process.clock_error_us(world.now()))
+            && process.system_clock_lead(world.now()) <= tolerance
+    }) && world.watch.is_honest(validator)
         && !world.is_signer_away(validator)
         && host.signer.mark().loss.is_none()
         && !condition.is_disk_limited
