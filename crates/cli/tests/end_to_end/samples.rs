@@ -21,15 +21,15 @@ fn releases() -> Vec<PathBuf> {
 }
 
 /// Starts the unpacked validator on free ports, and gives its client URL once `/ready` has this status.
-fn start(folder: &Folder, status: u16) -> (Process, String) {
+fn start(folder: &Folder, options: &str, status: u16) -> (Process, String) {
     let (old, port) = (NodeConfig::read(&folder.path(CONFIG)).unwrap(), free_ports());
     let mut settings = folder.read(CONFIG);
     for (new, old) in (port..).zip([old.api.listen, old.peers.listen, old.admin.listen]) {
         settings = settings.replace(&old.to_string(), &format!("localhost:{new}"));
     }
     folder.write(CONFIG, settings.replace("localhost:", "127.0.0.1:"));
-    let mut command =
-        folder.command(&format!("node --exit-with-stdin --confirm-date --config {CONFIG}"));
+    let mut command = folder
+        .command(&format!("node --exit-with-stdin --confirm-date --config {CONFIG} {options}"));
     let log = fs::File::options().create(true).append(true).open(folder.path("node.log"));
     let mut node = Process(command.stdin(Stdio::piped()).stderr(log.unwrap()).spawn().unwrap());
     eventually(&format!("/ready answers {status}"), || {
@@ -60,8 +60,8 @@ fn a_validator_carries_on_from_the_data_folder_of_every_release() {
         let (folder, mut tar) = (Folder::new(), Command::new("tar"));
         tar.args(["--no-same-owner", "-xzf"]).arg(release.join("network.tar.gz"));
         assert!(tar.current_dir(folder.path("")).status().unwrap().success());
-        // Before the handover it never votes, but it reads.
-        let (too_early, url) = start(&folder, 503);
+        // Before the handover it never votes, but it reads on its operator's word (H11).
+        let (too_early, url) = start(&folder, "--alone", 503);
         let [_, last] = old_entries(&release);
         let page = format!("{url}/v1/transfers/{}", last["entry"]["id"].as_str().unwrap());
         eventually("it serves the last receipt", || {
@@ -80,7 +80,7 @@ fn a_validator_carries_on_from_the_data_folder_of_every_release() {
         .unwrap();
         tidewater_node::set_up_signer(&folder.path(CONFIG), &folder.path("signer"), None).unwrap();
         prepare_first_start(&NodeConfig::read(&folder.path(CONFIG)).unwrap(), &mut drop).unwrap();
-        let (_node, url) = start(&folder, 200);
+        let (_node, url) = start(&folder, "", 200);
         let ask = |command: &str| {
             folder.run(&format!("--json {command} --validator 0 --url {url}")).json(0)
         };

@@ -54,7 +54,7 @@ impl Machine for TooOld {
 }
 
 /// A follower that neither hears nor tells its peers anything, for an epoch of a former version. It executes
-/// its own log, so that clients can read it, and enters the next epoch when a greeting brings that.
+/// its own log, so that clients can read it with `--alone`, and enters the next epoch when a greeting brings that.
 pub(crate) struct Mute(pub Validator);
 
 impl Machine for Mute {

@@ -22,9 +22,7 @@ fn archived_record(testnet: &Testnet) -> PathBuf {
 /// Before version 6 a loss does not end its epoch, so only the record keeps undone blocks out.
 #[test]
 fn h12_a_changed_digit_in_the_archives_record_lets_no_undone_block_in() {
-    let mut testnet = Testnet::write(1);
-    testnet.genesis.version = 5;
-    fs::write(&testnet.configs[0].genesis, testnet.genesis.to_json()).unwrap();
+    let mut testnet = Testnet::write(1).in_version(5);
     let config = testnet.configs[0].clone();
     let (home, further) = (config.data.parent().unwrap(), testnet.folder.path().join("further"));
     let genesis = testnet.genesis.hash();
@@ -54,6 +52,7 @@ fn h12_a_changed_digit_in_the_archives_record_lets_no_undone_block_in() {
     let sound = fs::read_to_string(&path).unwrap();
     fs::write(path, sound.replace(r#""kept":["#, r#""kept":[9"#)).unwrap();
     assert!(matches!(refusal(), Some(NodeError::DamagedLossRecord)), "it goes by the damage");
+    assert!(!config.data.join("accepted-loss").exists(), "it has copied the damage");
 }
 
 /// The two files of 5a038357 are those of today without their checksums.
