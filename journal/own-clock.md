@@ -45,7 +45,7 @@ That let us cap it at five tolerances, and leave out the backoff, which liars ca
 
 ## What the simulator found
 
-SEEDS
+We ran 500 drawn seeds of four validators, 400 wide ones and 400 with `--wide clock-jumps`, and 150 of seven with `--wide clock-jumps,handovers`. Two failed, and in both the check was at fault.
 
 One seed of seven validators, four of whose system clocks were a year ahead, had no receipt for 11.6 s. That is V5 at work, and outside P6. The check had judged a clock by the date that the validator keeps,
 which ignores such a jump. It now also asks that the system clock be at most a tolerance ahead of that date.
