@@ -87,14 +87,7 @@ impl Node {
         let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
         let signer = Signer::connect(custody, recall, &seat, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::at_start());
-        let queries = Queries::new(
-            reader,
-            progress,
-            config.is_alone,
-            &clock,
-            &mailboxes,
-            runtime.handle().clone(),
-        );
+        let queries = Queries::new(reader, progress, config, &clock, &mailboxes, runtime.handle());
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let rosters = Rosters::new(&identity.genesis, &config.peers);
         let roster = rosters.make(&seat, &[], &memory.sizes);

@@ -9,6 +9,7 @@ use tidewater_validator::{Hindrance, Input, Status};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::NodeConfig;
 use crate::clock::Clock;
 use crate::mailboxes::Mailboxes;
 use crate::reception::Reception;
@@ -60,12 +61,13 @@ impl Queries {
     pub(crate) fn new(
         reader: Reader,
         progress: watch::Receiver<Progress>,
-        is_alone: bool,
+        config: &NodeConfig,
         clock: &Arc<Clock>,
         mailboxes: &Arc<Mailboxes>,
-        runtime: Handle,
+        runtime: &Handle,
     ) -> Self {
         let (unwitnessed_at, clock, mailboxes) = (Arc::default(), clock.clone(), mailboxes.clone());
+        let (is_alone, runtime) = (config.is_alone, runtime.clone());
         Self { reader, progress, is_alone, unwitnessed_at, clock, mailboxes, runtime }
     }
 
