@@ -277,7 +277,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outages-8: a guest on a folder that was over a day old took old blocks for the present](outages-8-guest-on-an-old-folder.md)
 - [outages-9: the answer to the ping on a new link was ignored](outages-9-ping-on-a-new-link.md)
 - [outages-10: while the ledger's time is ahead, a deadline by the true time cannot be met](outages-10-deadlines-by-the-true-time.md)
-- [outages-11: after an outage of over a day, the network waits for its operators (open)](outages-11-outage-of-over-a-day.md)
+- [outages-11: after an outage of over a day, the network waits for its operators](outages-11-outage-of-over-a-day.md)
 - [outages-12: one liar could keep the ledger's time ahead for good](outages-12-liar-keeps-up-a-lead.md)
 - [outages-13: no validator could join while the ledger's time was ahead](outages-13-no-newcomer-while-ahead.md)
 - [outages-14: with the ledger ahead, a network whose validators started seconds apart did not serve](outages-14-staggered-start-while-ahead.md)
@@ -514,7 +514,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [loss-2: the furthest member died during the roll call, and `--without` did not help](loss-2-the-furthest-member-dies.md)
 - [loss-3: a wipe forgets who is left out](loss-3-a-wipe-forgets-who-is-left-out.md)
 - [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md)
-- [losses-1: a member that was left out, and reaches nobody, gives void receipts (open)](losses-1-a-lone-member-gives-void-receipts.md)
+- [loss-5: a signer that could not be asked was taken to know of no loss](loss-5-a-signer-that-cannot-be-asked.md)
+- [loss-6: a changed digit in the record of a loss let undone blocks in](loss-6-a-changed-digit-in-the-record.md)
+- [losses-1: a member that was left out, and reaches nobody, gives void receipts](losses-1-a-lone-member-gives-void-receipts.md)
 - [members-1: after `accept-loss`, an outbox paid nothing new, and later paid twice](members-1-outboxes-after-a-loss.md)
 - [members-2, known-102: after `accept-loss`, the feed skipped new credits](members-2-feed-skips-credits-after-a-loss.md)
 - [members-3: a member that returns after `accept-loss` halts the recovered network](members-3-returning-member-halts-the-network.md)
@@ -620,6 +622,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [recovery-9: a history that b1e7e849 had upgraded was called a fork](recovery-9-an-early-move-and-two-releases.md)
 - [relapse-1: a restored member without peers gives undone receipts (open)](relapse-1-an-old-backup-without-peers.md)
 - [repay-4: one failed signer stopped all of a connector's wallets](repay-4-one-signer-stops-all-wallets.md)
+- [relapse-1: a restored member without peers gives undone receipts](relapse-1-an-old-backup-without-peers.md)
+- [repay-4: one failed signer stops all of a connector's wallets (open)](repay-4-one-signer-stops-all-wallets.md)
 - [repay-9: a rejection hid a payment that no outbox had made](repay-9-a-rejection-hides-a-plain-payment.md)
 - [rescue-1: blocks that were held in full went with their incomplete commit](rescue-1-held-blocks-go-with-their-commit.md)
 - [rescue-2: a restore to an earlier epoch brought a lost handover back](rescue-2-a-restore-to-an-earlier-epoch.md)
@@ -676,6 +680,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [tally-2: f+1 slow clocks date payments back into an outage (open)](tally-2-slow-clocks-after-an-outage.md)
 - [tally-3: after an outage of over a day, one stopped clock dates payments back (open)](tally-3-one-stopped-clock-after-a-long-outage.md)
 - [tally-4: a paid settlement's reference is called expired](tally-4-a-paid-settlement-is-called-expired.md)
+- [tally-2: f+1 slow clocks date payments back into an outage](tally-2-slow-clocks-after-an-outage.md)
+- [tally-3: after an outage of over a day, one stopped clock dates payments back](tally-3-one-stopped-clock-after-a-long-outage.md)
+- [tally-4: a paid settlement's reference is called expired (open)](tally-4-a-paid-settlement-is-called-expired.md)
 - [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
 - [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
 - [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)
