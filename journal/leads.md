@@ -12,8 +12,6 @@ These have no marked test.
 
 - cashier-4: a stale SQLite log that an earlier release began has no stamp, so a backup that is restored beside it can still pay twice.
 - payback-4: a connector of a33a3976 that ran on against the migrated PostgreSQL left a false "rejected". The upgrade's steps stop all copies first.
-- By reading, undone blocks can return before version 6: if a member that never accepted the loss rebuilds from an undone archive, if its objects are copied late into a current archive, or if the accepting member's clock is behind those blocks.
-  G18 leaves only the time between that loss and the raise, in which this build takes no payment that could be lost. A restored member could still give undone receipts then. The upgrade's steps say to raise the version before any restore.
 
 ## Under load
 

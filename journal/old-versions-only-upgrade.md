@@ -49,3 +49,17 @@ We deleted the converter of format 5, the rule of version 2 that claims name no 
 
 [mends-2](bugs/mends-2-a-catch-up-on-an-early-move.md) came from executing blocks of which two releases have made different checkpoints.
 We weighed never executing any epoch of version 1 from peers. But only early epochs have two readings. For the others, execution is how a member that missed the handover by a few blocks catches up without a restart. So the rule names early epochs alone.
+
+## Measured
+
+`scripts/upgrade-check` with the real releases, at 2,000 transfers a second, on three cores of a busy machine. In every run, all receipts, balances, the statement, the outbox and four audits agreed.
+
+| way | from | entries in the log | also |
+|---|---|--:|---|
+| `rolling` | 5a038357 | 182,116 | Payments went on after each restart, also from the old command. |
+| `rolling` | b1e7e849 | 165,515 | They went on through one old validator, stopped after the last restart, and resumed after the raise. The old command cannot read `upgrading`, and found the old validator all the same. |
+| `members` | 0ee91255 | 79,107 | They paused for 2.3 s. |
+| `members` | eaedd3b | 75,608 | They paused for 7.6 s, with the `accept-loss` that such a network needs. |
+| `localnet` | 5a038357, b1e7e849, 0ee91255 | 53,107 to 59,807 | The start, with the raise, took 3.8, 3.5 and 5.5 s. |
+
+Without the seal as proof of a checkpoint, the test with one survivor of an early network never ends.

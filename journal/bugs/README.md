@@ -501,7 +501,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-7: two spellings at once were both paid](known-7-two-spellings-at-once.md)
 - [known-8: a rolling change of keys paid twice](known-8-a-rolling-change-of-keys.md)
 - [known-9: "rejected", and then paid](known-9-rejected-and-then-paid.md)
-- [lastpay-1: gateways of two builds paid the same repeats (open)](lastpay-1-gateways-of-two-builds.md)
+- [lastpay-1: gateways of two builds paid the same repeats](lastpay-1-gateways-of-two-builds.md)
 - [ledgerrun-1: one payment was made twice if its wallet's policy went in between](ledgerrun-1-a-removed-policy-pays-twice.md)
 - [ledgerrun-2: after a restart, a height of 2 s ago was "too old"](ledgerrun-2-a-recent-height-called-too-old.md)
 - [ledgerrun-3: one key uses up a reference with a rejected hold (no bug)](ledgerrun-3-a-maker-uses-up-a-reference.md)
@@ -698,6 +698,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [twice-3: Python and Java did not sync the name of the handovers' file](twice-3-handovers-that-a-power-cut-takes.md)
 - [twice-4: `verify --received` passed a proof that a loss had undone](twice-4-a-proof-that-a-loss-has-undone.md)
 - [twice-4: after an old backup, a running connector paid nothing](twice-4-an-old-backup-stops-payments.md)
+- [undone-1: below version 6, a member without a record of the loss gave void receipts](undone-1-an-undone-archive-below-version-6.md)
 - [unloss-1: a backup that held undone blocks started](unloss-1-a-backup-with-undone-blocks.md)
 - [unloss-2: a signer's damaged record passed for no loss](unloss-2-a-damaged-record-at-the-signer.md)
 - [unloss-3: the member that held the blocks did not vote for their new proof](unloss-3-the-holder-does-not-vote.md)

@@ -14,24 +14,22 @@ use crate::output::Output;
 
 /// Returns once the new version is in force. A start that was cut short leaves the amendment pending.
 pub async fn run(folder: &Path, client: &Client, output: Output) -> anyhow::Result<()> {
-    if client.network().committee().configuration().is_newest() {
-        return Ok(());
-    }
-    let keys = governance_keys(folder)?;
     let mut is_announced = false;
-    loop {
+    // The state can show the new version before the client has the handover, by which it pays.
+    while !client.network().committee().configuration().is_newest() {
         // Validators do not answer for a moment during the handover.
-        if let Ok(governance) = client.governance().await {
-            if governance.configuration().is_newest() {
-                return Ok(());
-            }
+        if let Ok(governance) = client.governance().await
+            && !governance.configuration().is_newest()
+        {
             if !std::mem::replace(&mut is_announced, true) {
                 output.say(format!("Raising the protocol version to {NEWEST_VERSION}.\n"))?;
             }
-            submit_if_due(&governance, &keys, client).await?;
+            submit_if_due(&governance, &governance_keys(folder)?, client).await?;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+        let _ = client.refresh().await;
     }
+    Ok(())
 }
 
 /// It takes the place of any other pending amendment.

@@ -493,6 +493,30 @@ fn h12_a_current_folder_starts_once_the_signers_damaged_record_is_deleted() {
     assert!(!has_receipt(&testnet, 1, &void));
 }
 
+/// Before version 6 no handover follows the loss, and nothing on that machine tells of it.
+#[test]
+fn h11_a_member_that_never_accepted_the_loss_gives_no_void_receipt_from_an_undone_archive() {
+    for new_blocks in [1, 150] {
+        let (mut testnet, void) = after_a_loss(of_version_5(), 30);
+        let home = testnet.configs[0].data.parent().unwrap().to_owned();
+        fs::create_dir(home.with_extension("lost")).unwrap();
+        fs::rename(home.join("archive"), home.with_extension("lost").join("archive")).unwrap();
+        fs::remove_dir_all(home.join("data")).unwrap();
+        testnet.give_up_mark(0);
+        testnet.configs.iter().for_each(|it| _ = accept_loss(it, testnet.genesis.hash()).unwrap());
+        testnet.start_the_rest();
+        (0..new_blocks).for_each(|_| _ = pay(&testnet, 1));
+        testnet.stop(0);
+        fs::remove_file(testnet.mark_path(0).with_extension("left-out")).unwrap();
+        fs::remove_dir_all(home.join("data")).unwrap();
+        find_again(&testnet, 0, "archive");
+        testnet.start(0, Hooks::default());
+        for _ in 0..3 {
+            assert!(!has_receipt(&testnet, 0, &void), "a void receipt, {new_blocks} blocks on");
+        }
+    }
+}
+
 #[test]
 fn h12_a_lost_mark_does_not_bring_back_a_loss_whose_epoch_has_ended() {
     let (mut testnet, _) = after_a_loss(Testnet::write(4), 1);

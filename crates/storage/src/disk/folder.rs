@@ -44,13 +44,6 @@ impl Folder {
         Ok(Overlay::new(Arc::new(Self::lock(path.as_ref().to_owned(), false)?)))
     }
 
-    /// The same without the lock, for files that never change while the folder's validator runs.
-    pub fn look_into(path: &Path) -> Result<Overlay, Error> {
-        let failed = |source| Error::io("open", &path.display().to_string(), source);
-        let handle = fs::File::open(path).map_err(failed)?;
-        Ok(Overlay::new(Arc::new(Self { path: path.into(), handle, is_writable: false })))
-    }
-
     fn lock(path: PathBuf, is_writable: bool) -> Result<Self, Error> {
         let failed = |source| Error::io("open", &path.display().to_string(), source);
         let handle = fs::File::open(&path).map_err(failed)?;

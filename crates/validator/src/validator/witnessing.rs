@@ -15,7 +15,11 @@ impl Validator {
 
     /// A member that has not come as far as we have says nothing of our last blocks.
     pub(super) fn on_witness(&mut self, member: ValidatorIndex, question: Uptime, height: Height) {
-        if height >= self.chain.executed().height
+        // Where a loss does not end its epoch, one that has come further may be on another branch.
+        let is_on_their_branch =
+            self.committee.configuration().rules().losses_end_epochs || self.vitals.has_rejoined();
+        if is_on_their_branch
+            && height >= self.chain.executed().height
             && let Some(until) = self.witnesses.on_answer(member, question)
         {
             self.extend_witness(until);
