@@ -71,6 +71,7 @@ fn a_key_is_paid_once_under_every_kind_of_fault() {
     for kind in ["claims applied", "claims of a used key", "claims with a stale head"] {
         assert!(summary.reached[kind] > 100, "{:?}", summary.reached);
     }
+    assert!(summary.reached["books read back"] > 100, "{:?}", summary.reached);
 }
 
 #[test]
