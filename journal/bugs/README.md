@@ -708,6 +708,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [verdict-3: coded reads waited 8 s for members that had died](verdict-3-coded-reads-wait-for-the-dead.md)
 - [keeper-2: a lost mark brought an old loss back](keeper-2-a-lost-mark-revives-an-old-loss.md)
 - [keeper-1: a backup with a seal but not its chunk could not be restored](keeper-1-a-seal-without-its-chunk.md)
+- [strain-1: restored folders never took up archives that were ahead only in their votes](strain-1-an-archive-ahead-only-in-votes.md)
+- [strain-2: the clean stop of a restored validator hid its last votes](strain-2-a-stop-hides-a-better-ending.md)
+- [strain-3: a late archive was never taken up, once a lagging peer had let its validator vote](strain-3-a-late-archive-after-a-vote.md)
 - [tally-1: a restored data folder ignored its own archive](tally-1-a-restored-folder-ignores-its-archive.md)
 - [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
 - [vetoes-2: the connector's migration was quadratic on PostgreSQL](vetoes-2-a-quadratic-migration.md)

@@ -8,8 +8,10 @@
 
 **Fix (A3).** A validator that is behind its mark, and stands still for 20 s, restarts if its archive leads further. That start takes up the archive. An ending's votes also count as newer if it commits more than the folder has committed or voted for.
 
-We weighed taking up the archive at the first start. That changes every ordinary restore, which peers mend at once. In the epoch of an accepted loss it is still left to `accept-loss`, since the archive may hold undone blocks (H12).
+We weighed taking up the archive at the first start. That changes every ordinary restore, which peers mend at once. In the epoch of an accepted loss it was still left to `accept-loss`, since the archive may hold undone blocks (H12).
 
-**Test.** `a3_restored_folders_take_up_their_archives_if_no_peer_has_more`.
+[One rule](../taking-up-at-any-time.md) has since replaced that fix, and closed the rest: in that epoch, a folder takes the objects that have a block from after the acceptance.
+
+**Tests.** `a3_restored_folders_take_up_their_archives_if_no_peer_has_more`, `a3_restored_folders_take_up_their_archives_in_the_epoch_of_an_accepted_loss`, and `h12_in_the_epoch_of_a_loss_only_what_has_gone_on_since_is_taken_up`.
 
 **Cost.** Such a network waits about 21 s.

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
 use tidewater_protocol::{Digest, Epochs, Rank, SignerSet, Timestamp};
+use tidewater_replica::Undone;
 use tidewater_signer::{Acceptance, LeftOut, Lineage, Reply, Request};
 use tidewater_storage::disk::{Caching, Objects, create_folder};
 
@@ -120,6 +121,12 @@ impl AcceptedLoss {
     /// Whether a log whose newest final block has this date has gone on after this acceptance.
     pub(crate) fn precedes(&self, newest: Timestamp) -> bool {
         self.lineage.as_ref().is_none_or(|it| it.accepted_at < newest)
+    }
+
+    /// An earlier release's record has no date, so any block of its epoch may be undone.
+    pub(crate) fn undone(&self) -> Undone {
+        let until = self.lineage.as_ref().map_or(Timestamp::NEVER, |it| it.accepted_at);
+        Undone { handover: self.handover, until }
     }
 
     /// Whether this validator has accepted no other loss in that epoch.

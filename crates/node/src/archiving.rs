@@ -1,14 +1,14 @@
 //! The archive at a start and at a stop.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use tidewater_archive::{ArchiveConfig, PARALLEL_FILES, Patience};
-use tidewater_history::{Archive, Archiver, History, Remote, Signposts, Work};
+use tidewater_history::{Archive, Archiver, History, Signposts, Work};
 use tidewater_protocol::{Committee, Height};
-use tidewater_replica::{Replica, take_up, take_up_all};
+use tidewater_replica::{Replica, Undone, take_up, take_up_all};
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{Error, Store};
 
@@ -40,18 +40,6 @@ pub(crate) struct Archiving {
     founders: Arc<Committee>,
     /// Why the start could not take up all that the archive holds.
     failed_rebuild: OnceLock<String>,
-    /// Whether another start would take up the archive, if the folder proves to be behind the mark.
-    pub is_in_reserve: AtomicBool,
-}
-
-/// When a folder that has votes takes up the archive. It may have been restored (A3).
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Refill {
-    /// The folder is current, or the archive may hold what an accepted loss has undone.
-    Never,
-    /// At the next start, if peers do not help.
-    Later,
-    Now,
 }
 
 impl Archiving {
@@ -104,7 +92,8 @@ impl Archiving {
         if !archive.is_used()? && store.votes()?.is_empty() && store.last_commit()?.is_none() {
             return Err(NodeError::UnusedArchive(config.location.clone()));
         }
-        let spoiled = take_up_all(store, history.table(), archive, founders.clone())?;
+        let undone = identity.undone(None);
+        let spoiled = take_up_all(store, history.table(), archive, founders.clone(), undone)?;
         if spoiled.is_empty() { Ok(archiving) } else { Err(NodeError::SpoiledArchive(spoiled)) }
     }
 
@@ -135,7 +124,6 @@ impl Archiving {
             store: store.clone(),
             founders,
             failed_rebuild: OnceLock::new(),
-            is_in_reserve: AtomicBool::new(false),
         })
     }
 
@@ -144,31 +132,26 @@ impl Archiving {
         &self,
         identity: &Identity,
         opening: &OpeningFile,
-        refill: Refill,
+        undone: Option<Undone>,
     ) -> Result<Replica, Error> {
         let (store, history, founders) =
             (self.store.clone(), self.history.clone(), self.founders.clone());
-        self.is_in_reserve.store(refill == Refill::Later && !is_rebuild(&store), Relaxed);
-        let take_up = if refill == Refill::Now { take_up_all } else { take_up };
-        let is_taken_up = match take_up(&store, history.table(), &self.archive, founders.clone()) {
+        match take_up(&store, history.table(), &self.archive, founders.clone(), undone) {
             Err(error) if !error.is_fatal() => {
-                tracing::error!(%error, "cannot rebuild from the archive; the next start tries again");
+                tracing::error!(%error, "cannot rebuild from the archive yet, so peers are asked first");
                 _ = self.failed_rebuild.set(error.to_string());
-                false
             }
             spoiled => {
                 if let Some(name) = spoiled?.first() {
                     _ = self.failed_rebuild.set(format!("{name} is spoiled"));
                 }
-                // A bare mount point passes for an empty archive.
-                !is_rebuild(&store)
-                    || (self.failed_rebuild.get().is_none() && self.archive.is_marked())
             }
-        };
+        }
         let longest = Some(LONGEST_REPLAY_BYTES);
         let replica = Replica::open_among_peers(store, history, founders, opening, longest)?;
-        if self.patience.lift() || !is_taken_up {
-            tracing::warn!("the archive is slow or out of reach, so peers are asked first");
+        undone.into_iter().for_each(|it| replica.keeper.keep_out(it));
+        if self.patience.lift() {
+            tracing::warn!("the archive is slow, so peers are asked first");
             replica.keeper.on_archive_passed_over();
         }
         replica
@@ -240,7 +223,7 @@ impl Archiving {
     }
 }
 
-/// A start takes up the archive until the data folder has a vote.
+/// Every start takes up the archive until the data folder has a vote.
 fn is_rebuild(store: &Store) -> bool {
     store.votes().is_ok_and(|it| it.is_empty())
 }

@@ -68,7 +68,7 @@ impl Node {
         let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
         let (loss, recall) = identity.recall_loss(config, &store, &*archiving.objects, &custody)?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
-            archiving.recover(&identity, &opening, identity.refill(&loss, &store, &custody))?;
+            archiving.recover(&identity, &opening, identity.undone(Some(&loss)))?;
         identity.go_by(loss, config, &store, &*archiving.objects)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();

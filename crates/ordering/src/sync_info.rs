@@ -47,6 +47,21 @@ impl SyncInfo {
         Reach { round: self.round(), certified: self.certified_rank() }
     }
 
+    /// The highest certificate of each kind that either holds. Both must have been verified.
+    pub fn join(&self, other: &Self) -> Self {
+        let both = || [self, other].into_iter();
+        let certified = both().filter_map(|it| it.certified.as_ref());
+        let certified = certified.max_by_key(|qc| qc.statement.block.rank()).cloned();
+        let round = certified.as_ref().map(|qc| qc.statement.block.round);
+        let timed_out = both().filter_map(|it| it.timed_out.as_ref()).max_by_key(|tc| tc.round);
+        let committed = both().filter_map(|it| it.committed.as_ref());
+        Self {
+            certified,
+            timed_out: timed_out.filter(|tc| Some(tc.round) >= round).cloned(),
+            committed: committed.max_by_key(|it| it.statement.0.rank()).cloned(),
+        }
+    }
+
     /// What the highest QC says.
     pub(crate) fn certified_vote(&self, committee: &Committee) -> Vote {
         self.certified.as_ref().map_or_else(|| Vote::root(committee), |qc| qc.statement)

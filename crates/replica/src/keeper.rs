@@ -7,11 +7,10 @@ use tidewater_protocol::Height;
 use tidewater_storage::Error;
 use tidewater_validator::Missing;
 
-use crate::doubts::Doubts;
 use crate::repair::RecentBlocks;
 use crate::shared::{Shared, unless_fatal};
 use crate::trimmer::Trimmer;
-use crate::{Coder, Repairer, Scrubber, Tally};
+use crate::{Coder, Repairer, Scrubber, Tally, Undone};
 
 /// Does background work in short steps. It never waits for the archive.
 pub struct Keeper {
@@ -36,24 +35,20 @@ impl Keeper {
         Ok(unless_fatal(self.trimmer.step(&self.shared))? == Some(true))
     }
 
-    /// Says that the start has done without something that the archive may hold. If peers do not make
-    /// up for that, the validator starts again, and then waits for the archive.
+    /// Says that the start has not waited for a slow archive. If peers do not make up for that, the
+    /// validator starts again, and then waits.
     pub fn on_archive_passed_over(&self) {
-        let is_first_try = !Doubts::must_replay(&self.shared.store);
-        self.shared.has_passed_over_archive.store(is_first_try, Relaxed);
-        self.shared.has_missed_archive.store(!is_first_try, Relaxed);
+        self.shared.has_passed_over_archive.store(true, Relaxed);
     }
 
-    /// Says whether the folder is behind the mark, after a start that has not taken up the archive. If
-    /// that has more, and peers do not help, the validator starts again.
-    pub fn set_may_be_restored(&self, may_be_restored: bool) {
-        self.shared.may_be_restored.store(may_be_restored, Relaxed);
+    /// Says what the start was told to keep out of the folder, and so is no reason for another.
+    pub fn keep_out(&self, undone: Undone) {
+        _ = self.shared.undone.set(undone);
     }
 
     /// Says that the validator has caught up, and so needs nothing that its start did without.
     pub fn on_caught_up(&self) {
         self.shared.has_passed_over_archive.store(false, Relaxed);
-        self.shared.has_missed_archive.store(false, Relaxed);
     }
 
     /// Says how many other members vote. No long replay begins unless they are a quorum (W17).

@@ -70,11 +70,6 @@ impl Replica {
             && !Doubts::must_replay(store)
     }
 
-    /// Whether the last run stood still, and has ended so that this one turns to the archive.
-    pub fn has_given_up_on_peers(store: &Store) -> bool {
-        Doubts::must_replay(store)
-    }
-
     fn recover(
         store: Store,
         history: Arc<History>,
@@ -263,11 +258,10 @@ fn share(
         checkpoints,
         left_to_peers: Default::default(),
         has_passed_over_archive: Default::default(),
-        may_be_restored: Default::default(),
+        undone: Default::default(),
         is_needed_for_quorum: Default::default(),
         is_join_outpaced: Default::default(),
         pulses: Default::default(),
-        has_missed_archive: Default::default(),
         restart_below: Default::default(),
         trouble: Default::default(),
     })

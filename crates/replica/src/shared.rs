@@ -17,6 +17,7 @@ use crate::doubts::Doubts;
 use crate::fresh::FreshBlocks;
 use crate::opening::OpeningCheck;
 use crate::pulses::Pulses;
+use crate::take_up::Undone;
 use crate::uncut::Uncut;
 use crate::upcoming::Upcoming;
 
@@ -65,10 +66,8 @@ pub(crate) struct Shared {
     pub left_to_peers: Mutex<Height>,
     /// The start has not waited for the archive, and the validator has not caught up since.
     pub has_passed_over_archive: AtomicBool,
-    /// The same, but it has waited, and in vain.
-    pub has_missed_archive: AtomicBool,
-    /// The folder is behind the mark, and the start has not asked the archive for the rest.
-    pub may_be_restored: AtomicBool,
+    /// The loss that its operator has accepted.
+    pub undone: OnceLock<Undone>,
     /// The members that vote make no quorum without this one.
     pub is_needed_for_quorum: AtomicBool,
     /// A join has long come no closer to its end.

@@ -30,6 +30,8 @@ pub struct ObjectFaults {
     /// Objects with this in their name are listed, but give an error, as from a bad sector or cold
     /// storage. The empty text makes it a store without ranged reads.
     pub unreadable: Option<String>,
+    /// Every call finds only the mount point.
+    pub is_unmounted: bool,
     /// For each of the next calls, whether it finds only the mount point.
     pub unmounted: VecDeque<bool>,
 }
@@ -89,7 +91,8 @@ impl MemoryObjects {
     }
 
     fn is_mounted(&self) -> bool {
-        self.faults.lock().unmounted.pop_front() != Some(true)
+        let mut faults = self.faults.lock();
+        faults.unmounted.pop_front() != Some(true) && !faults.is_unmounted
     }
 
     fn reach(&self, is_mounted: bool) -> io::Result<MutexGuard<'_, Contents>> {

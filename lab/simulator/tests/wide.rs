@@ -58,6 +58,14 @@ fn no_chunk_of_coded_history_is_ever_lost() {
 }
 
 #[test]
+fn a3_after_clean_stops_the_network_goes_on_from_any_folders_and_late_archives() {
+    let summary = passing(16, |seed| Scenario::recovering_with(4, seed, Widening::drawn(4, seed)));
+    for deed in ["folders emptied or restored", "late mounts", "handovers"] {
+        assert!(summary.reached.contains_key(deed), "{deed}: {:?}", summary.reached);
+    }
+}
+
+#[test]
 fn every_widening_is_drawn() {
     let pages: Vec<_> = (0..200).map(|seed| Scenario::wide(4, seed).to_string()).collect();
     for widening in Widening::ALL {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use tidewater_protocol::{
     Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
 };
-use tidewater_replica::Replica;
-use tidewater_signer::{Caller, Reply, Request};
+use tidewater_replica::Undone;
+use tidewater_signer::Caller;
 use tidewater_storage::Store;
 use tidewater_storage::disk::Objects;
 
@@ -17,8 +17,6 @@ use super::keyring::Keyring;
 use super::{Custody, NodeConfig, ValidatorKeys};
 use crate::NodeError;
 use crate::accepted_loss::{AcceptedLoss, Archived, LateRecall};
-use crate::archiving::Refill;
-use crate::incomplete::voting_record;
 use crate::loss::{highest_rank, newest_date};
 
 /// Genesis and this validator's keys, which last through every epoch.
@@ -119,21 +117,9 @@ impl Identity {
         Ok((Recalled { loss: archived, is_damaged }, (!is_damaged).then_some(late)))
     }
 
-    /// What the start does about an archive that may go further than the folder.
-    pub(crate) fn refill(&self, recalled: &Recalled, store: &Store, custody: &Custody) -> Refill {
-        if recalled.loss.is_some() || recalled.is_damaged {
-            return Refill::Never;
-        } else if !Replica::has_given_up_on_peers(store) {
-            return Refill::Later;
-        }
-        let reply =
-            custody.call(self.founders.network(), &self.seat_of(store).keys, &Request::Status);
-        let Ok(Ok(mark)) = reply.map(Reply::into_mark) else { return Refill::Later };
-        let newest = store.votes().into_iter().flatten().rfind(|it| it.epoch == mark.epoch);
-        let reach = newest.map(|it| voting_record(&it).sync_info.reach());
-        let is_current =
-            store.epoch() > mark.epoch || reach.is_some_and(|it| it.covers(mark.reach));
-        if is_current { Refill::Never } else { Refill::Now }
+    /// What must not come back from the archive: by the record that was `recalled`, or else the folder's.
+    pub(crate) fn undone(&self, recalled: Option<&Recalled>) -> Option<Undone> {
+        recalled.and_then(|it| it.loss.as_ref()).or(self.loss.as_ref()).map(AcceptedLoss::undone)
     }
 
     /// Goes by the loss that was `recalled`, unless the folder may hold what that has undone.

@@ -1,6 +1,5 @@
 //! The threads that may wait for the disk. Each function is the main loop of one.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -9,7 +8,7 @@ use tidewater_protocol::Epoch;
 use tidewater_replica::{
     Chunker, Cutter, Keeper, LogWriter, Prepared, Repairer, Scrubber, Tally, VoteWriter,
 };
-use tidewater_validator::{Execution, Hindrance, Input};
+use tidewater_validator::{Execution, Input};
 
 use super::{Stop, gathering};
 use crate::parts::Parts;
@@ -122,10 +121,6 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
         let voters = parts.queries.progress.borrow().status.voting_peers.clone();
         let links = parts.links.statistics().filter(|(_, link)| link.is_connected());
         keeper.set_voting_peers(links.filter(|(peer, _)| voters.contains(*peer)).count());
-        let hindrance = parts.queries.progress.borrow().status.hindrance;
-        keeper.set_may_be_restored(
-            hindrance == Some(Hindrance::BehindMark) && parts.archiving.is_in_reserve.load(Relaxed),
-        );
         if parts.queries.is_caught_up() {
             keeper.on_caught_up();
         }

@@ -746,7 +746,7 @@ fn s11_the_members_can_go_on_without_one_that_dies_before_its_batches_are_fetche
 }
 
 /// As if it was catching up, and had got only the chosen messages so far.
-struct HearsOnly(Box<dyn Machine>, fn(&Message) -> bool);
+pub struct HearsOnly(pub Box<dyn Machine>, pub fn(&Message) -> bool);
 
 impl Machine for HearsOnly {
     fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {

@@ -4,9 +4,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tidewater_node::{Hooks, Node, NodeError};
+use tidewater_node::{Hooks, Node, NodeError, accept_loss};
+use tidewater_validator::Message;
 
-use crate::harness::Testnet;
+use crate::forgetting::copy_folder;
+use crate::harness::{Testnet, wait_until};
+use crate::losses::HearsOnly;
 use crate::rebuilding::{assert_all_have, in_archive, network, pay, stop_and_wipe_all};
 
 /// Named pipes that pass for endings. A rebuild that waited for one would take 30 s.
@@ -82,4 +85,69 @@ fn a3_a_rebuild_is_tried_again_if_its_ending_seemed_spoiled() {
     await_restarts(&mut testnet);
     testnet.start_the_rest();
     assert_all_have(&testnet, &paid);
+}
+
+/// Member 0 has the newest certificates and blocks, so the others pass their marks without their archives.
+#[test]
+fn a3_late_archives_are_taken_up_although_a_member_without_batches_has_let_the_others_vote() {
+    let mut testnet = network(4);
+    testnet.stop(0);
+    let paid = pay(&testnet, 1, 5);
+    let has_heard = |it: &Message| !matches!(it, Message::Dissemination(_));
+    let machine = Box::new(move |honest, _: &_, _| Box::new(HearsOnly(honest, has_heard)) as _);
+    testnet.start(0, Hooks { machine, ..Hooks::default() });
+    let height = |testnet: &Testnet, index| testnet.metric(index, "tidewater_committed_height");
+    let (goal, mark) = (height(&testnet, 1), fs::read(testnet.mark_path(0)).unwrap());
+    wait_until("it has the blocks, and has signed", || {
+        height(&testnet, 0) >= goal && fs::read(testnet.mark_path(0)).unwrap() != mark
+    });
+    // Without a quorum there is no new certificate, and member 0 soon has the last.
+    for stopping in [[1, 2], [3, 0]] {
+        stopping.into_iter().for_each(|index| testnet.stop(index));
+        std::thread::sleep(Duration::from_secs(2));
+    }
+    let archives = [1, 2, 3].map(|index| PathBuf::from(&testnet.configs[index].archive.location));
+    for (index, archive) in (1..).zip(&archives) {
+        fs::remove_dir_all(&testnet.configs[index].data).unwrap();
+        fs::rename(archive, archive.with_extension("away")).unwrap();
+        fs::write(archive, "").unwrap();
+    }
+    let marks = [1, 2, 3].map(|index| fs::read(testnet.mark_path(index)).unwrap());
+    (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+    wait_until("they have voted", || {
+        (1..).zip(&marks).all(|(index, mark)| fs::read(testnet.mark_path(index)).unwrap() != *mark)
+    });
+    for archive in archives {
+        fs::remove_file(&archive).unwrap();
+        fs::rename(archive.with_extension("away"), archive).unwrap();
+    }
+    let laggard = testnet.nodes[0].take();
+    await_restarts(&mut testnet);
+    testnet.nodes[0] = laggard;
+    testnet.start_the_rest();
+    assert_all_have(&testnet, &paid);
+}
+
+/// Before version 6, that epoch lasts until the members end it.
+#[test]
+fn a3_restored_folders_take_up_their_archives_in_the_epoch_of_an_accepted_loss() {
+    let mut testnet = Testnet::write(2);
+    testnet.genesis.version = 5;
+    fs::write(&testnet.configs[0].genesis, testnet.genesis.to_json()).unwrap();
+    let run = |testnet: &mut Testnet| {
+        testnet.start_the_rest();
+        (0..2).for_each(|index| testnet.stop(index));
+    };
+    run(&mut testnet);
+    let folders = [0, 1].map(|index| testnet.configs[index].data.clone());
+    folders.iter().for_each(|it| copy_folder(it, &it.with_extension("backup")));
+    testnet.configs.iter().for_each(|it| _ = accept_loss(it, testnet.genesis.hash()).unwrap());
+    run(&mut testnet);
+    for (index, folder) in folders.iter().enumerate() {
+        fs::remove_dir_all(folder).unwrap();
+        fs::rename(folder.with_extension("backup"), folder).unwrap();
+        testnet.start(index, Hooks::default());
+    }
+    await_restarts(&mut testnet);
+    testnet.start_the_rest();
 }

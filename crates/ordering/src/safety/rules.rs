@@ -71,6 +71,16 @@ impl Rules {
         self.given_up
     }
 
+    /// All that either forbids. For a validator that finds two voting logs of its own.
+    pub fn join(self, other: Self) -> Self {
+        let last_votes = self.last_vote.into_iter().chain(other.last_vote);
+        Self {
+            last_vote: last_votes.max_by_key(|it| it.block.rank()),
+            highest_certified: self.highest_certified.max(other.highest_certified),
+            given_up: self.given_up.max(other.given_up),
+        }
+    }
+
     /// S0: every certified block, wherever it was seen, raises what timeouts report.
     pub fn observe(&mut self, certified: Rank) {
         self.highest_certified = self.highest_certified.max(certified);

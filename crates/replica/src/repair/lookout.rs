@@ -1,71 +1,93 @@
-//! Watching for the return of an archive that the start had to do without.
+//! Looking into the archive whenever execution stands still (A3).
+//!
+//! It does not matter why the folder lacks something: the archive was away or slow at the start, the
+//! folder was restored, or objects were copied in later. A [`trial`] finds any block, batch, vote,
+//! seal or handover that the archive would add.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_history::{Archive, Remote};
+use tidewater_protocol::{CutNumber, Height};
 use tidewater_storage::Error;
 
+use crate::doubts::Doubts;
 use crate::shared::Shared;
+use crate::take_up::{Finding, trial};
 
 const INTERVAL: Duration = Duration::from_secs(10);
 /// If a start has failed on an archive that has seemed well ever since, the next may fail alike.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(300);
 
-#[derive(Default)]
+/// A trial reads whole endings, so it is repeated only if any of this has changed.
+#[derive(PartialEq)]
+struct Outline {
+    seal: Option<CutNumber>,
+    endings: Vec<(Height, String)>,
+    has_next_handover: bool,
+    durable_height: Height,
+    damage_count: u64,
+}
+
 pub(super) struct Lookout {
     look_at: Duration,
-    /// From when another start may follow one that has waited for the archive in vain.
+    /// From when another start may follow. After one that has taken up the archive, the first look decides.
     retry_at: Option<Duration>,
     /// Whether the last call has read the archive.
     has_just_read: bool,
+    /// How things stood at the last trial that found nothing.
+    exhausted: Option<Outline>,
 }
 
 impl Lookout {
-    /// Whether a new start might get further than this validator has.
+    pub fn new(shared: &Shared) -> Self {
+        let retry_at = (!Doubts::must_replay(&shared.store)).then_some(Duration::ZERO);
+        Self { look_at: Duration::ZERO, retry_at, has_just_read: false, exhausted: None }
+    }
+
+    /// Whether a new start would get further than this validator has.
     pub fn is_worth_a_start(&mut self, shared: &Shared, stands_still: bool, now: Duration) -> bool {
         // A read that took so long has hung, and may have outlasted the outage.
         if std::mem::take(&mut self.has_just_read) && self.look_at <= now + INTERVAL / 2 {
             self.retry_at = Some(now);
         }
-        let has_missed = shared.has_missed_archive.load(Relaxed);
-        let has_passed_over = shared.has_passed_over_archive.load(Relaxed);
-        let is_due = match has_missed {
-            true => stands_still || self.retry_at.is_none(),
-            false => stands_still && (has_passed_over || shared.may_be_restored.load(Relaxed)),
-        };
-        let Some(archive) = shared.archive().filter(|_| is_due && self.look_at <= now) else {
-            return false;
-        };
-        self.look_at = now + INTERVAL;
-        if !has_missed {
-            return is_in_reach(archive)
-                && (has_passed_over || leads_further(archive, shared).unwrap_or(false));
-        }
-        self.has_just_read = true;
-        let is_well = is_in_reach(archive) && read_newest_objects(archive).is_ok();
+        let is_due = (stands_still || self.retry_at.is_none()) && self.look_at <= now;
+        let Some(archive) = shared.archive().filter(|_| is_due) else { return false };
+        (self.look_at, self.has_just_read) = (now + INTERVAL, true);
+        let has_more = self.has_more(shared, archive).unwrap_or(false);
         let retry_at = self.retry_at.get_or_insert(now + REST_AFTER_FAILURE);
-        if !is_well {
+        if !has_more {
             *retry_at = now;
         }
-        is_well && stands_still && *retry_at <= now
+        let is_worth_it = has_more && stands_still && *retry_at <= now;
+        if is_worth_it {
+            tracing::warn!("peers do not help, so this validator starts again with its archive");
+        }
+        is_worth_it
     }
-}
 
-/// A bare mount point answers too, but has neither a seal nor the marker.
-fn is_in_reach(archive: &Archive) -> bool {
-    archive.seals().is_ok_and(|mut seals| seals.next().is_some() || archive.is_marked())
-}
-
-fn leads_further(archive: &Archive, shared: &Shared) -> Result<bool, Error> {
-    let sealed = archive.seals()?.next().transpose()?.map(|(cut, _)| cut);
-    Ok(sealed > shared.store.newest_seal().map(|it| it.statement.seal.cut)
-        || archive.endings()?.iter().any(|(height, _)| *height > shared.executed_height()))
-}
-
-/// Reads may fail while listings work.
-fn read_newest_objects(archive: &Archive) -> Result<(), Error> {
-    let seal = archive.seals()?.next().transpose()?.map(|(_, name)| name);
-    let ending = archive.endings()?.into_iter().next().map(|(_, name)| name);
-    seal.iter().chain(&ending).flat_map(|name| archive.items(name)).try_for_each(|it| it.map(drop))
+    fn has_more(&mut self, shared: &Shared, archive: &Archive) -> Result<bool, Error> {
+        let Shared { store, history, .. } = shared;
+        let outline = Outline {
+            seal: archive.seals()?.next().transpose()?.map(|(cut, _)| cut),
+            endings: archive.endings()?,
+            has_next_handover: matches!(archive.handover(store.epoch().next()), Ok(Some(_))),
+            durable_height: shared.durable_height(),
+            damage_count: store.damage_count(),
+        };
+        // That start may also have left out a checkpoint or a replay. A bare mount point answers too.
+        if shared.has_passed_over_archive.load(Relaxed) {
+            return Ok(outline.seal.is_some()
+                || !outline.endings.is_empty()
+                || archive.is_marked());
+        }
+        if self.exhausted.as_ref() == Some(&outline) {
+            return Ok(false);
+        }
+        let (founders, undone) =
+            (shared.epochs.read().first().clone(), shared.undone.get().copied());
+        let finding = trial(store, history.table(), archive, founders, undone)?;
+        self.exhausted = (finding == Finding::Nothing).then_some(outline);
+        Ok(finding == Finding::More)
+    }
 }

@@ -73,8 +73,8 @@ pub struct Repairer {
 
 impl Repairer {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        let (reviewer, downloads, retry_at, delivered, listing, room, target) = Default::default();
-        let remaker = Remaker::new(&shared);
+        let (reviewer, downloads, retry_at, delivered, listing, room) = Default::default();
+        let (target, remaker) = (Target::new(&shared), Remaker::new(&shared));
         Self {
             pulse: shared.pulses.add(),
             shared,

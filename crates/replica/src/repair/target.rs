@@ -24,7 +24,6 @@ use crate::shared::{Shared, unless_fatal};
 /// A join that has come no closer to its end for this long is reported.
 const LONGEST_SETBACK: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
 pub(super) struct Target {
     /// The checkpoints whose files have been put in doubt, and those files.
     heights: Vec<Height>,
@@ -37,6 +36,11 @@ pub(super) struct Target {
 }
 
 impl Target {
+    pub fn new(shared: &Shared) -> Self {
+        let (heights, raised, progress, closest) = Default::default();
+        Self { heights, raised, progress, lookout: Lookout::new(shared), closest }
+    }
+
     /// Says whether peers are having their chance. Nothing may wait for the archive meanwhile.
     pub fn step(&mut self, shared: &Shared, now: Duration) -> Result<bool, Error> {
         let progress = (shared.executed_height(), self.fetch(shared)?);

@@ -6,7 +6,8 @@ use std::time::Duration;
 use tidewater_audit::{ArchivedHistory, Audit, Finding, Source};
 use tidewater_history::{Archiver, Caching, GROUP_CUTS};
 use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
-use tidewater_protocol::{Cut, CutNumber, Epoch, Height};
+use tidewater_ordering::SyncInfo;
+use tidewater_protocol::{Block, Cut, CutNumber, Epoch, Height, Round, codec};
 use tidewater_replica::{take_up, take_up_all};
 use tidewater_storage::{Disk, Identity, Options, Store};
 use tidewater_validator::{VotingRecord, Write};
@@ -37,7 +38,7 @@ pub fn open(rig: &Rig, disk: &MemoryDisk) -> (Store, Arc<tidewater_history::Hist
 /// A start on `disk`, with a copy of the archive and no peer.
 fn started<'a>(rig: &Rig<'a>, disk: MemoryDisk) -> Rig<'a> {
     let (store, history) = open(rig, &disk);
-    take_up(&store, history.table(), &rig.archive(), rig.history.network.committee.clone())
+    take_up(&store, history.table(), &rig.archive(), rig.history.network.committee.clone(), None)
         .unwrap();
     let objects = rig.objects().objects.lock().clone().into();
     let objects = Arc::new(MemoryObjects { objects, ..MemoryObjects::default() });
@@ -68,9 +69,21 @@ pub fn rebuilds(rig: &Rig) -> bool {
 }
 
 fn vote(rig: &mut Rig) {
-    let (epoch, keep_until) = (rig.store.epoch(), rig.reader().head().height.next());
-    let vote = VotingRecord { epoch, keep_until, sequence: keep_until.0, body: vec![7] };
-    rig.replica.votes.persist(vec![vote]).unwrap();
+    let round = rig.reader().head().height.0;
+    persist(rig, round, None);
+}
+
+/// A record that has the certificate of `round`, and a vote for `block`.
+pub fn persist(rig: &mut Rig, round: u64, block: Option<Arc<Block>>) {
+    let mut vote = rig.history.blocks[0].vote();
+    vote.block.round = Round(round);
+    let certified = Some(rig.history.network.certify(vote).into_inner());
+    let (sequence, sync_info) = (round, SyncInfo { certified, ..SyncInfo::default() }.into());
+    let record =
+        tidewater_ordering::VotingRecord { sequence, rules: Default::default(), sync_info, block };
+    let (epoch, keep_until, body) =
+        (rig.store.epoch(), record.keep_until(), codec::encode(&record));
+    rig.replica.votes.persist(vec![VotingRecord { epoch, keep_until, sequence, body }]).unwrap();
 }
 
 /// It archives every checkpoint.
@@ -158,7 +171,7 @@ fn w10_the_last_sealed_block_is_written_again_from_its_chunk() {
 }
 
 /// As when the archive has gone away between the blocks of an ending and their batches.
-fn with_bare_commits(rig: &mut Rig) {
+pub fn with_bare_commits(rig: &mut Rig) {
     let blocks = &rig.history.blocks[rig.reader().head().height.0 as usize..HEIGHT as usize];
     assert!(rig.write([Write::Commit(rig.history.network.commit(blocks))]));
 }
@@ -183,7 +196,8 @@ fn a3_a_restored_folder_that_has_taken_up_only_the_commits_gets_the_rest_next_ti
     assert!(stops(&rig));
     with_bare_commits(&mut restored);
     let (store, chunks) = open(&rig, &restored.disk);
-    take_up_all(&store, chunks.table(), &rig.archive(), history.network.committee.clone()).unwrap();
+    take_up_all(&store, chunks.table(), &rig.archive(), history.network.committee.clone(), None)
+        .unwrap();
     assert!(
         history.block(Height(HEIGHT)).batches().iter().all(|it| store.holds_batch(it.digest()))
     );

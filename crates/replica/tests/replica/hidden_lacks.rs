@@ -70,7 +70,7 @@ fn a6_one_list_that_cannot_be_read_is_no_outage() {
     assert!(stops(&rig));
     let (store, chunks) = open(&rig, &MemoryDisk::new(0));
     let founders = history.network.committee.clone();
-    tidewater_replica::take_up(&store, chunks.table(), &rig.archive(), founders).unwrap();
+    tidewater_replica::take_up(&store, chunks.table(), &rig.archive(), founders, None).unwrap();
     assert!(store.holds_block(Height(HEIGHT)));
 }
 

@@ -50,6 +50,7 @@ fn harm_an_object(rig: &Rig, random: &mut ChaCha8Rng) {
 
 fn archive_faults(kind: u32) -> ObjectFaults {
     ObjectFaults {
+        is_unmounted: false,
         writes_left: None,
         is_unreachable: kind == 0,
         is_careless: kind == 1,

@@ -35,7 +35,7 @@ pub fn rebuilt(rig: &Rig, trusted: Option<&CertifiedHandover>) -> (Store, Height
     let store = Store::open(Arc::new(MemoryDisk::new(0)), identity(rig), Options::tiny()).unwrap();
     trusted.iter().for_each(|handover| store.put_handover(handover).unwrap());
     let chunks = tidewater_history::History::beside(&store, None);
-    take_up(&store, chunks.table(), &archive(rig, 1), rig.history.network.committee.clone())
+    take_up(&store, chunks.table(), &archive(rig, 1), rig.history.network.committee.clone(), None)
         .unwrap();
     (store, chunks.table().newest().map_or(Height(0), |cut| cut.last_height))
 }
@@ -133,35 +133,4 @@ fn w10_a_start_without_any_state_goes_on_from_its_archives_checkpoint() {
     assert!(rig.reader().head().height > cuts[0].last_height);
     rig.run_to(18);
     assert_eq!(rig.cuts(), cuts);
-}
-
-#[test]
-fn a3_a_start_that_has_waited_in_vain_is_repeated_once_the_archive_reads_and_else_rarely() {
-    let history = History::new();
-    let seconds_to_restart = |rig: &mut Rig| {
-        (0..400).position(|_| {
-            rig.tend();
-            rig.supply_parts(&[]);
-            rig.is_restartable
-        })
-    };
-    for (fails_reads, hangs) in [(true, false), (false, true), (false, false)] {
-        let mut rig = Rig::aged(&history);
-        rig.replica.keeper.on_archive_passed_over();
-        assert_eq!(seconds_to_restart(&mut rig), Some(19));
-        let mut rig = rig.after_power_loss_among_peers();
-        rig.replica.keeper.on_archive_passed_over();
-        rig.archiver = None;
-        if fails_reads {
-            crate::archives::harm(&rig, "/seals/", false);
-            assert_eq!(seconds_to_restart(&mut rig), None);
-            crate::archives::harm(&rig, "/seals/", false);
-        }
-        if hangs {
-            rig.repairer.step(rig.now).unwrap();
-            rig.now += std::time::Duration::from_secs(15);
-        }
-        let seconds = seconds_to_restart(&mut rig).expect("it never looks again");
-        assert!(if fails_reads || hangs { seconds <= 10 } else { seconds >= 299 }, "{seconds}");
-    }
 }

@@ -4,6 +4,7 @@ mod coding;
 mod epochs;
 mod reading;
 mod rebuilding;
+mod recovering;
 mod strictness;
 #[cfg(test)]
 mod tests;
@@ -37,6 +38,9 @@ const PACKED_FROM_BYTES: u64 = 256 << 20;
 pub fn simulate(scenario: &Scenario, trace: Option<&Trace>) -> Run {
     let mut world = World::new(Surroundings::new(scenario, trace));
     let mut load = world.start_up();
+    if scenario.is_recovering() {
+        world.stop_all_and_recover(&mut load);
+    }
     world.bear(&mut load);
     world.judge(load)
 }

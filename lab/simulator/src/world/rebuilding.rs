@@ -146,14 +146,25 @@ fn stop(host: &Host, world: &mut Surroundings<'_>) {
     let reach = (store.epoch(), signed.unwrap_or_default());
     harm(&objects, host.id, world);
     host.disk.fail_one_read(world.random.random_range(0..60));
-    let archiver = Archiver::for_a_stop(archive(objects.clone(), host.id, world), history, store);
-    let steps = (0..).map(Duration::from_secs).take_while(|_| archiver.is_behind());
-    steps.filter(|&now| archiver.step(now).is_err()).take(MOST_FAILURES).for_each(drop);
+    let is_clean = archive_for_a_stop(objects.clone(), host.id, (store, history), world);
     host.disk.cancel_read_failure();
-    world.meter.count("stops that were not clean", archiver.is_behind().into());
-    if !archiver.is_behind() {
+    world.meter.count("stops that were not clean", (!is_clean).into());
+    if is_clean {
         check(objects, (host.id, reach), "has stopped cleanly", world);
     }
+}
+
+/// Says whether the stop is clean.
+pub(super) fn archive_for_a_stop(
+    objects: Arc<MemoryObjects>,
+    id: HostId,
+    (store, history): (Store, Arc<History>),
+    world: &Surroundings<'_>,
+) -> bool {
+    let archiver = Archiver::for_a_stop(archive(objects, id, world), history, store);
+    let steps = (0..).map(Duration::from_secs).take_while(|_| archiver.is_behind());
+    steps.filter(|&now| archiver.step(now).is_err()).take(MOST_FAILURES).for_each(drop);
+    !archiver.is_behind()
 }
 
 fn check(
@@ -179,7 +190,7 @@ fn rebuild(
     let store = Store::open(Arc::new(MemoryDisk::new(0)), identity(id, world), options)?;
     let archive = archive(objects, id, world);
     let history = History::beside(&store, Some(archive.clone()));
-    take_up(&store, history.table(), &archive, world.founders.clone())?;
+    take_up(&store, history.table(), &archive, world.founders.clone(), None)?;
     let Replica { restored, .. } = Replica::open(
         store.clone(),
         history,

@@ -7,6 +7,7 @@
 mod coded;
 mod conditions;
 mod faults;
+mod recovering;
 mod widening;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +45,8 @@ pub(crate) struct Wide {
     pub archive_flaws: BTreeMap<u16, (ArchiveFlaw, Range<f64>)>,
     /// Whether an amendment, and not genesis, says that history is coded.
     pub votes_on_coding: bool,
+    /// Whether all validators stop cleanly, and recover from their archives.
+    pub is_recovering: bool,
     /// The seconds of the load in which threads run late, and reads or the power fail without warning.
     pub trouble_s: Range<f64>,
 }
