@@ -18,6 +18,8 @@ tests:
         values: 3x41
       - series: tidewater_whole_members
         values: 4x10 3x9 2x20
+      - series: tidewater_lost_cuts
+        values: 0x20 2x20
       - series: tidewater_history_whole
         values: 1x20 0x20
       - series: tidewater_peer_up{peer="1"}
@@ -90,6 +92,7 @@ tests:
           - { labels: '{alertname="TidewaterQuorumAtRisk"}', value: 1 }
           - { labels: '{alertname="TidewaterHistoryAtRisk"}', value: 1 }
           - { labels: '{alertname="TidewaterHistoryIncomplete"}', value: 1 }
+          - { labels: '{alertname="TidewaterHistoryLost"}', value: 1 }
           - { labels: '{alertname="TidewaterEvidence"}', value: 1 }
           - { labels: '{alertname="TidewaterDuplicateKey"}', value: 1 }
           - { labels: '{alertname="TidewaterDiskFull"}', value: 1 }

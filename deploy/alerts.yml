@@ -67,6 +67,15 @@ groups:
             or still refilling. If your own validator is cut off, repair that first: it counts only the
             members that it can reach.
 
+      - alert: TidewaterHistoryLost
+        expr: tidewater_lost_cuts > 0
+        labels: { severity: page }
+        annotations:
+          summary: "All members are connected, and none supplies a part of history. `/whole` names its cuts."
+          description: >-
+            Tell all members to wipe and delete nothing, and to check that their archives are mounted. Then look
+            for those chunks or their pieces in backups, and copy them into an archive. Repair goes on seeking them.
+
       - alert: TidewaterEvidence
         expr: tidewater_evidence_total > 0
         labels: { severity: page }
@@ -130,7 +139,7 @@ groups:
           summary: "This validator does not hold the whole history."
           description: >-
             Expected after a wipe, while `tidewater_refill_blocks` falls. If it does not fall, check the disk,
-            the archive and the links to peers.
+            the archive and the links to peers. If `/whole` says `unread`, the scrub is late: raise `scrub.readers`.
 
       - alert: TidewaterArchiveFailing
         expr: increase(tidewater_archive_failures_total[10m]) > 0

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
-use tidewater_protocol::{Cut, CutNumber, Duty, PieceSet};
+use tidewater_protocol::{Cut, CutNumber, Duty, Height, PieceSet};
 use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
@@ -79,6 +79,15 @@ struct Coded {
     stray: Option<CutNumber>,
 }
 
+/// How far a start has come that executes old blocks again, because it has no newer state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replay {
+    /// The block that is due.
+    pub block: Height,
+    /// The last that is to be executed.
+    pub last: Height,
+}
+
 /// All history up to the last cut, for use on any thread.
 pub struct History {
     shelf: Shelf,
@@ -98,6 +107,7 @@ pub struct History {
     used: Mutex<BTreeSet<FileId>>,
     /// Held by the reader who gathers several coded chunks at once.
     pub(crate) gathering: Mutex<()>,
+    replay: Mutex<Option<Replay>>,
     /// The files of a checkpoint that is on its way to the archive.
     pub(crate) archiving: Mutex<Vec<FileId>>,
 }
@@ -121,6 +131,7 @@ impl History {
             failures,
             used: Mutex::default(),
             gathering: Mutex::default(),
+            replay: Mutex::default(),
             archiving,
         }
     }
@@ -130,6 +141,16 @@ impl History {
     pub fn beside(store: &Store, archive: Option<Arc<dyn Remote>>) -> Arc<Self> {
         let shelf = Shelf::new(store.disk(), store.options().reserve_bytes / 2);
         Arc::new(Self::open(shelf, archive))
+    }
+
+    /// The replay that is under way, or that has stopped at a chunk which could not be read.
+    pub fn replay(&self) -> Option<Replay> {
+        *self.replay.lock()
+    }
+
+    /// For the start that does it.
+    pub fn set_replay(&self, replay: Option<Replay>) {
+        *self.replay.lock() = replay;
     }
 
     /// The local files.

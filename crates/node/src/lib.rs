@@ -44,6 +44,7 @@ mod signer;
 mod stopped;
 mod threads;
 mod turn_file;
+mod wholeness;
 
 pub use clock::{SteadyClock, WallClock};
 pub use error::NodeError;

@@ -67,8 +67,11 @@ impl Node {
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
         let (loss, recall) = identity.recall_loss(config, &store, &*archiving.objects, &custody)?;
+        let early_admin = admin::tell_of_a_replay(&ports.admin, archiving.history.clone())
+            .map_err(NodeError::System)?;
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
             archiving.recover(&identity, &opening, identity.undone(Some(&loss)))?;
+        drop(early_admin);
         identity.go_by(loss, config, &store, &*archiving.objects)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();

@@ -1,5 +1,6 @@
 //! Why clients should not be sent here. `/ready` and the console say the same.
 
+use tidewater_history::Replay;
 use tidewater_validator::Hindrance;
 
 use crate::parts::Parts;
@@ -47,6 +48,11 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
         Some(Hindrance::BehindMark) => {
             "forgot: its data folder is behind its mark, so it waits for peers"
         }
+        Some(Hindrance::Starting | Hindrance::Behind)
+            if let Some(replay) = unfinished_replay(parts) =>
+        {
+            return Some(replaying(replay) + ", whose chunk it fetches");
+        }
         Some(Hindrance::Starting) => "starting",
         Some(Hindrance::Behind) => "behind",
         Some(Hindrance::DiskFull) => "disk full",
@@ -59,4 +65,14 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
         None => return None,
     };
     Some(obstacle.into())
+}
+
+pub(crate) fn replaying(Replay { block, last }: Replay) -> String {
+    format!("replaying: block {} of {}", block.0, last.0)
+}
+
+/// The start has met a chunk that it could not read, and peers have not brought it further.
+fn unfinished_replay(parts: &Parts) -> Option<Replay> {
+    let executed = parts.queries.progress.borrow().status.executed.height;
+    parts.archiving.history.replay().filter(|it| executed < it.block)
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidewater_history::{FileId, FileKind, History};
-use tidewater_protocol::Cut;
+use tidewater_protocol::{Cut, Timestamp};
 use tidewater_storage::{Error, Store};
 
 use crate::rounds::{Bookmark, Rounds};
@@ -53,6 +53,8 @@ struct State {
     is_filled: bool,
     /// The size of all chunks at the last review.
     history_bytes: u64,
+    /// When that review began, by the ledger's clock.
+    reviewed_since: Option<Timestamp>,
     rounds: Rounds,
     must_replay: bool,
     saved: Notes,
@@ -102,6 +104,7 @@ impl Doubts {
             unlisted_blocks: 0,
             is_filled: history.table().count() == 0,
             history_bytes: 0,
+            reviewed_since: None,
             rounds: Rounds::resume(saved.bookmark),
             must_replay: false,
             saved: saved.clone(),
@@ -240,9 +243,13 @@ impl Doubts {
         state.is_filled |= state.files.values().all(|it| it.gravest != Cause::Unlisted);
     }
 
-    pub fn on_reviewed(&self, met: Demands, history_bytes: u64) {
+    pub fn on_reviewed(&self, met: Demands, history_bytes: u64, began: Timestamp) {
         let mut state = self.0.lock();
-        (state.met, state.history_bytes) = (met, history_bytes);
+        (state.met, state.history_bytes, state.reviewed_since) = (met, history_bytes, Some(began));
+    }
+
+    pub fn reviewed_since(&self) -> Option<Timestamp> {
+        self.0.lock().reviewed_since
     }
 
     pub fn history_bytes(&self) -> u64 {

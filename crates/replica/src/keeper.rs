@@ -57,6 +57,11 @@ impl Keeper {
         self.shared.is_needed_for_quorum.store(count < quorum, Relaxed);
     }
 
+    /// Says whether every other member is connected. Only then can a chunk count as lost (W21).
+    pub fn set_hears_all_members(&self, hears_all: bool) {
+        self.shared.hears_all_members.store(hears_all, Relaxed);
+    }
+
     /// What any worker has found damaged or missing since the last call. The validator must be
     /// told of each, after every [`Self::step`].
     pub fn take_missing(&mut self) -> Vec<Missing> {

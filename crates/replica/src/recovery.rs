@@ -260,6 +260,8 @@ fn share(
         has_passed_over_archive: Default::default(),
         undone: Default::default(),
         is_needed_for_quorum: Default::default(),
+        hears_all_members: Default::default(),
+        lost_cuts: Default::default(),
         is_join_outpaced: Default::default(),
         pulses: Default::default(),
         restart_below: Default::default(),

@@ -3,7 +3,7 @@
 //! That happens when checkpoints were damaged, or the folder was rebuilt from an archive. The validator
 //! could not be given those blocks, because chunks hold no proofs of commit.
 
-use tidewater_history::{Caching, FileId, History, Place};
+use tidewater_history::{Caching, FileId, History, Place, Replay};
 use tidewater_protocol::{Commit, Height};
 use tidewater_storage::Error;
 use tidewater_validator::Execution;
@@ -33,7 +33,8 @@ pub(crate) fn chunk_sizes_after(history: &History, height: Height) -> impl Itera
     cuts.map(|cut| cut.chunk_size_bytes)
 }
 
-/// Executes up to `goal`, which ends a cut, and says whether every chunk could be read.
+/// Executes up to `goal`, which ends a cut, and says whether every chunk could be read. If not, the
+/// [`Replay`] stays where it has stopped.
 pub(crate) fn run(
     shared: &Shared,
     executor: &mut Executor,
@@ -44,6 +45,7 @@ pub(crate) fn run(
     tracing::info!(from = first.0, to = goal.0, "executing blocks again from their chunks");
     let mut fetched = None;
     for height in (first.0..=goal.0).map(Height) {
+        shared.history.set_replay(Some(Replay { block: height, last: goal }));
         let cut = shared.found(shared.history.table().by_height(height));
         if let Some(cut) = cut.filter(|cut| cut.first_height == height) {
             fetched.into_iter().try_for_each(|id| shared.history.shelf().remove(id))?;
@@ -60,6 +62,7 @@ pub(crate) fn run(
             return Ok(false);
         }
     }
+    shared.history.set_replay(None);
     Ok(true)
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidewater_history::History;
 use tidewater_ledger::Ledger;
-use tidewater_protocol::{BlockResults, CertifiedResults, Epochs, Height};
+use tidewater_protocol::{BlockResults, CertifiedResults, CutNumber, Epochs, Height};
 use tidewater_storage::{Error, Store};
 use tidewater_validator::Missing;
 
@@ -70,6 +70,10 @@ pub(crate) struct Shared {
     pub undone: OnceLock<Undone>,
     /// The members that vote make no quorum without this one.
     pub is_needed_for_quorum: AtomicBool,
+    /// Every other member is connected.
+    pub hears_all_members: AtomicBool,
+    /// The cuts whose chunks none of them supplies, ascending.
+    pub lost_cuts: Mutex<Vec<CutNumber>>,
     /// A join has long come no closer to its end.
     pub is_join_outpaced: AtomicBool,
     /// Those of repair and the scrub.

@@ -136,11 +136,10 @@ impl Audit {
             && OldFolder::open(&NodeConfig::read(path)?.data)?.is_none()
         {
             // A seal reaches the archive a moment after the folder, and a crash may come in between.
-            let is_on_its_way =
-                |newest: CutNumber| newest.next() == seal.cut && height < seal.height;
             let newest = archive.seals()?.next().transpose()?.map(|(cut, _)| cut);
+            let next = newest.map_or(CutNumber(0), CutNumber::next);
             ensure!(
-                newest.is_some_and(|it| it >= seal.cut || is_on_its_way(it)),
+                next > seal.cut || (next == seal.cut && height < seal.height),
                 "it lacks {}",
                 Lack::Seal
             );

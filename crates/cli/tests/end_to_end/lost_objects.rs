@@ -1,7 +1,7 @@
 //! Every member's archive loses the same kind of object, and a rebuild still gives every receipt (A6).
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::coded::Bank;
 use crate::handovers::amend;
@@ -72,12 +72,17 @@ fn a6_an_audit_says_how_far_the_archive_alone_leads() {
     drop(folder.localnet(1));
     let mut node = folder.node(settings);
     wait_for(&folder, settings, "ready");
-    amend(&folder, "cut", "--set max_batch_lifetime_ms=40000", &["validator-0".into()]);
+    // Without its only seal, an archive would look as after a crash.
+    for run in 0..2 {
+        let change = format!("--set max_batch_lifetime_ms=4{run}000");
+        amend(&folder, &format!("cut-{run}"), &change, &["validator-0".into()]);
+    }
     let find = |kind| {
         let inside = fs::read_dir(folder.path("localnet/validator-0/archive")).unwrap().flatten();
         inside.map(|it| it.path().join(kind)).find(|it| it.exists())
     };
-    eventually("a seal is archived", || find("seals").is_some());
+    let has_second = |seals: PathBuf| seals.join("000000000/000000000001").exists();
+    eventually("both seals are archived", || find("seals").is_some_and(has_second));
     folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
     signal("TERM", node.0.id().into());
     eventually("it has stopped", || node.0.try_wait().unwrap().is_some());
@@ -104,7 +109,20 @@ fn a6_a_crash_before_the_newest_seal_is_archived_fails_no_audit() {
     let (folder, settings) = (Folder::new(), "localnet/validator-0/node.toml");
     drop(folder.localnet(1));
     let archive = folder.path("localnet/validator-0/archive");
+    let copy = |from: &Path, to: &str| {
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg("-a").args([from, &folder.path(to)]).status().unwrap().success());
+    };
+    let audit_beside = |copy: &str| {
+        fs::rename(&archive, archive.with_extension("own")).unwrap();
+        fs::rename(folder.path(copy), &archive).unwrap();
+        let audit = folder.run(&format!("audit --config {settings}"));
+        fs::rename(&archive, folder.path(copy)).unwrap();
+        fs::rename(archive.with_extension("own"), &archive).unwrap();
+        audit
+    };
     for run in 0..3 {
+        copy(&archive, &format!("before-{run}"));
         let mut node = folder.node(settings);
         wait_for(&folder, settings, "ready");
         let change = format!("--set max_batch_lifetime_ms=4{run}000");
@@ -118,17 +136,10 @@ fn a6_a_crash_before_the_newest_seal_is_archived_fails_no_audit() {
         signal("TERM", node.0.id().into());
         eventually("it has stopped", || node.0.try_wait().unwrap().is_some());
         assert!(node.0.wait().unwrap().success());
-        let mut copy = std::process::Command::new("cp");
-        copy.arg("-a").args([&archive, &folder.path(format!("archive-{run}"))]);
-        assert!(copy.status().unwrap().success());
+        let after_a_crash = audit_beside(&format!("before-{run}"));
+        assert_eq!(after_a_crash.code, 0, "{run}: {}", after_a_crash.errors);
+        assert!(after_a_crash.output.contains("Keep this data folder"));
     }
-    let audit_beside = |run: u64| {
-        fs::remove_dir_all(&archive).unwrap();
-        fs::rename(folder.path(format!("archive-{run}")), &archive).unwrap();
-        folder.run(&format!("audit --config {settings}"))
-    };
-    let after_a_crash = audit_beside(1);
-    assert_eq!(after_a_crash.code, 0, "{}", after_a_crash.errors);
-    assert!(after_a_crash.output.contains("Keep this data folder"));
-    audit_beside(0).assert_fails_with("it lacks its newest seal");
+    audit_beside("before-0").assert_fails_with("it lacks its newest seal");
+    audit_beside("before-1").assert_fails_with("it lacks its newest seal");
 }

@@ -6,23 +6,27 @@ mod server;
 mod turns;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use prometheus_client::registry::Registry;
+use serde::Deserialize;
 use tidewater_api::{Backend, NodeStatus};
+use tidewater_history::History;
 use tidewater_validator::Evidence;
 use tokio::sync::Mutex;
 
 use self::login::Login;
-pub(crate) use self::server::start;
+pub(crate) use self::server::{start, tell_of_a_replay};
 use crate::backend::NodeBackend;
 use crate::metrics::Readings;
 use crate::parts::Parts;
+use crate::wholeness::Wholeness;
 use crate::{console, readiness};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -60,7 +64,10 @@ impl Admin {
     }
 
     /// Reads what a starved thread or a slow disk may hold up. `/health` and `/ready` go on meanwhile.
-    async fn read<T: Send + 'static>(self: Arc<Self>, read: fn(&Self) -> T) -> T {
+    async fn read<T: Send + 'static>(
+        self: Arc<Self>,
+        read: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
         let turn = self.turn_to_wait.clone().lock_owned().await;
         run_blocking(move || (read(&self), turn).0).await
     }
@@ -93,21 +100,48 @@ async fn ready(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
     }
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WholeQuery {
+    /// In seconds, or with a unit, as in `12h`.
+    within: Option<String>,
+}
+
 /// Succeeds while this validator is a complete copy of the log. A ready one may not be.
-async fn whole(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
+async fn whole(
+    State(admin): State<Arc<Admin>>,
+    Query(query): Query<WholeQuery>,
+) -> (StatusCode, String) {
+    let parse = |text: String| {
+        text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(&text))
+    };
+    let within = match query.within.map_or(Ok(Duration::MAX), parse) {
+        Ok(within) => within,
+        Err(error) => {
+            let advice = format!("`within` must be a time such as 3600 or 12h: {error}\n");
+            return (StatusCode::BAD_REQUEST, advice);
+        }
+    };
     // The network may have handed over already, and the operator be about to drop the old keys (A5).
     let (backend, asked_at) = (NodeBackend(admin.parts.clone()), admin.parts.clock.now().uptime);
     let is_current = !admin.clone().read(|admin| admin.parts.awaits_new_keys()).await
         || backend.confirm_current(asked_at).await.is_ok();
-    let read = |admin: &Admin| (admin.parts.history(), admin.parts.archive_obstacle());
-    let (history, archive_obstacle) = admin.read(read).await;
-    let obstacle = match history.refill_blocks {
-        0 | 1 if let Some(obstacle) = archive_obstacle => format!("archiving: {obstacle}\n"),
-        _ if history.is_whole && is_current => return (StatusCode::OK, "whole\n".into()),
-        0 => "catching up\n".into(),
-        blocks => format!("refilling: {blocks} blocks left\n"),
+    match admin.read(move |admin| Wholeness::of(&admin.parts, within)).await {
+        whole if whole.is_whole() && is_current => (StatusCode::OK, format!("{whole}\n")),
+        Wholeness::Whole(_) => {
+            (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", Wholeness::CatchingUp))
+        }
+        obstacle => (StatusCode::SERVICE_UNAVAILABLE, format!("{obstacle}\n")),
+    }
+}
+
+/// The whole admin port while a start replays, which may take hours. A restart would not help.
+fn routes_of_a_replay(history: Arc<History>) -> Router {
+    let progress = move || {
+        let obstacle = history.replay().map_or("starting".into(), readiness::replaying);
+        std::future::ready((StatusCode::SERVICE_UNAVAILABLE, obstacle + "\n"))
     };
-    (StatusCode::SERVICE_UNAVAILABLE, obstacle)
+    Router::new().route("/health", get("ok\n")).fallback(progress)
 }
 
 /// Does something that waits for the disk. If a stop cancels it, the caller gets no answer.

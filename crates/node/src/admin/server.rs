@@ -10,6 +10,7 @@ use axum::Router;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use tidewater_history::History;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::AbortHandle;
@@ -25,6 +26,8 @@ const MAX_CONNECTIONS: usize = 64;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A replay that ends sooner is hardly worth a word.
+const REPLAY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Serves the admin port until the returned runtime is dropped.
 pub(crate) fn start(
@@ -32,12 +35,33 @@ pub(crate) fn start(
     config: &NodeConfig,
     parts: &Arc<Parts>,
 ) -> io::Result<Runtime> {
-    let mut builder = Builder::new_multi_thread();
-    let runtime = builder.worker_threads(1).thread_name("admin").enable_all().build()?;
-    let port = runtime.block_on(async { TcpListener::from_std(port) })?;
+    let (runtime, port) = runtime_for(port)?;
     let login = Arc::new(Login::issue(config, parts.clone()));
     runtime.spawn(accept_forever(port, super::routes(parts.clone(), login)));
     Ok(runtime)
+}
+
+/// Serves the admin port during a start, from the moment that it begins a replay, until the returned
+/// runtime is dropped. In any other start, callers wait for the real answers.
+pub(crate) fn tell_of_a_replay(
+    port: &std::net::TcpListener,
+    history: Arc<History>,
+) -> io::Result<Runtime> {
+    let (runtime, port) = runtime_for(port.try_clone()?)?;
+    runtime.spawn(async move {
+        while history.replay().is_none() {
+            tokio::time::sleep(REPLAY_POLL_INTERVAL).await;
+        }
+        accept_forever(port, super::routes_of_a_replay(history)).await;
+    });
+    Ok(runtime)
+}
+
+fn runtime_for(port: std::net::TcpListener) -> io::Result<(Runtime, TcpListener)> {
+    let mut builder = Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).thread_name("admin").enable_all().build()?;
+    let port = runtime.block_on(async { TcpListener::from_std(port) })?;
+    Ok((runtime, port))
 }
 
 async fn accept_forever(port: TcpListener, routes: Router) {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, NoLabelSet};
@@ -12,6 +13,7 @@ use tidewater_validator::{Readiness, Status};
 
 use super::threads;
 use crate::parts::Parts;
+use crate::wholeness::Wholeness;
 
 pub(crate) struct Readings(pub(crate) Arc<Parts>);
 
@@ -89,9 +91,13 @@ impl Readings {
 
     fn write_history(&self, page: &mut Page) -> fmt::Result {
         let history = self.0.history();
-        page.gauge("history_whole", "1 while every block is held here.", history.is_whole)?;
+        let is_whole = history.is_whole
+            && !matches!(Wholeness::of(&self.0, Duration::MAX), Wholeness::Unread(_));
+        page.gauge("history_whole", "1 while every block is held here.", is_whole)?;
         page.gauge("refill_blocks", "Old blocks to fetch or check.", history.refill_blocks as f64)?;
         let (reader, duty) = (&self.0.queries.reader, self.0.queries.reader.duty());
+        let lost = reader.lost_cuts().len() as f64;
+        page.gauge("lost_cuts", "Cuts whose chunks no member supplies.", lost)?;
         page.gauge("cuts", "Cuts so far.", reader.history().table().count() as f64)?;
         page.gauge(
             "coded_cuts",

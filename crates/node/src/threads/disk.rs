@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_protocol::Epoch;
+use tidewater_protocol::{Epoch, SignerSet};
 use tidewater_replica::{
     Chunker, Cutter, Keeper, LogWriter, Prepared, Repairer, Scrubber, Tally, VoteWriter,
 };
@@ -120,7 +120,10 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
         let has_more = keeper.step()?;
         let voters = parts.queries.progress.borrow().status.voting_peers.clone();
         let links = parts.links.statistics().filter(|(_, link)| link.is_connected());
-        keeper.set_voting_peers(links.filter(|(peer, _)| voters.contains(*peer)).count());
+        let (connected, seat) = (SignerSet::from_iter(links.map(|(peer, _)| peer)), parts.seat());
+        keeper.set_voting_peers(voters.iter().filter(|&it| connected.contains(it)).count());
+        let is_heard = |member| member == seat.me() || connected.contains(member);
+        keeper.set_hears_all_members(seat.committee.members().all(is_heard));
         if parts.queries.is_caught_up() {
             keeper.on_caught_up();
         }

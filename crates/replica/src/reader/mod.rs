@@ -20,8 +20,8 @@ use std::sync::Arc;
 use tidewater_history::History;
 use tidewater_ledger::Sighting;
 use tidewater_protocol::{
-    BlockResults, CertifiedResults, Currency, Epochs, Governance, Height, LogEntry, MerklePath,
-    Position, Receipt, Settings, Transfer, TransferId, Verified, WalletId,
+    BlockResults, CertifiedResults, Currency, CutNumber, Epochs, Governance, Height, LogEntry,
+    MerklePath, Position, Receipt, Settings, Timestamp, Transfer, TransferId, Verified, WalletId,
 };
 
 pub use self::books::{BookOrigin, BookPart, BookRead};
@@ -135,6 +135,18 @@ impl Reader {
     /// Whether it has yet to fetch blocks that a join jumped over (E14).
     pub fn is_refilling(&self) -> bool {
         !self.shared.doubts.is_filled()
+    }
+
+    /// Since when every block and batch that it holds has been read or written, by the ledger's clock
+    /// (W15). That is known once the first review has ended.
+    pub fn read_since(&self) -> Option<Timestamp> {
+        let reviewed = self.shared.doubts.reviewed_since()?;
+        Some(crate::repair::chunks_read_since(&self.shared).unwrap_or(reviewed).min(reviewed))
+    }
+
+    /// The cuts whose chunks no member supplies, although all are connected (W21). Ascending.
+    pub fn lost_cuts(&self) -> Vec<CutNumber> {
+        self.shared.lost_cuts.lock().clone()
     }
 
     /// Whether it is joining, and state has long come no faster than it changes (E14).

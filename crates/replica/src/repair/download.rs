@@ -86,6 +86,11 @@ impl Download {
         (self.end - start).div_ceil(Part::MAX_BYTES).max(1) as usize
     }
 
+    /// Whether the first part that it lacks cannot be split any further.
+    pub fn waits_for_one_page(&self) -> bool {
+        self.window.front().is_some_and(|it| u64::from(it.part.size_bytes) <= PAGE_BYTES)
+    }
+
     /// While other files come, this one may only be waiting its turn. Split, it would take many more
     /// round trips, and keep the others waiting until they are split too.
     pub fn put_off_split(&mut self, now: Duration) {

@@ -8,6 +8,7 @@
 mod check;
 mod download;
 mod lookout;
+mod lost;
 mod recent;
 mod remake;
 mod review;
@@ -26,13 +27,14 @@ use tidewater_storage::Error;
 use self::check::{Depth, Listing, Verdict, check, home_of};
 pub(crate) use self::check::{keep_pieces, reads_back};
 use self::download::{Download, Progress};
+use self::lost::Losses;
 pub(crate) use self::recent::RecentBlocks;
 use self::remake::Remaker;
 pub(crate) use self::remake::way_to_remake;
 use self::review::Reviewer;
 use self::room::Room;
 pub use self::scrub::Scrubber;
-pub(crate) use self::scrub::is_overdue;
+pub(crate) use self::scrub::{chunks_read_since, is_overdue};
 use self::target::Target;
 use crate::doubts::Cause;
 use crate::pulses::Pulse;
@@ -69,6 +71,7 @@ pub struct Repairer {
     room: Room,
     target: Target,
     remaker: Remaker,
+    losses: Losses,
 }
 
 impl Repairer {
@@ -88,6 +91,7 @@ impl Repairer {
             room,
             target,
             remaker,
+            losses: Losses::default(),
         }
     }
 
@@ -111,6 +115,7 @@ impl Repairer {
         let is_busy = (!shuns_archive && !is_joining && self.reviewer.step(&self.shared, now)?)
             | self.examine_one(now, shuns_archive)
             | self.advance_downloads(now)?;
+        self.losses.step(&self.shared, now);
         unless_fatal(self.shared.doubts.save(&self.shared.store))?;
         self.compare_with_own_past()?;
         Ok(is_busy)
@@ -254,7 +259,10 @@ impl Repairer {
             let (spare_parts, download) = (self.spare_parts(is_state), &mut self.downloads[index]);
             let progress = unless_fatal(download.step(history, spare_parts, now))?;
             match progress {
-                Some(Progress::Idle(_)) => self.remaker.on_idle(&self.shared, id, now)?,
+                Some(Progress::Idle(time)) => {
+                    self.losses.on_idle(&self.shared, download, time, now);
+                    self.remaker.on_idle(&self.shared, id, now)?;
+                }
                 Some(Progress::Done) => self.remaker.on_progress(),
                 _ => {}
             }

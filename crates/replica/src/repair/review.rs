@@ -10,11 +10,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_history::{Archive, FileId, FileKind, GROUP_CUTS, Lack, at_once};
-use tidewater_protocol::{Cut, CutNumber};
+use tidewater_protocol::{Cut, CutNumber, Timestamp};
 use tidewater_storage::Error;
 
 use super::RETRY;
 use super::check::{Depth, Verdict, check, check_pieces, home_of, reads_back};
+use super::scrub::ROUNDS_PER_MAX_AGE;
 use crate::doubts::{Cause, Demands};
 use crate::shared::{Shared, unless_fatal};
 
@@ -67,6 +68,8 @@ struct Review {
     meets: Demands,
     is_for_turn: bool,
     began_at: Duration,
+    /// The same by the ledger's clock.
+    date: Timestamp,
     /// Later cuts are read back by the cutter.
     cut_count: u64,
     /// The cuts that the review before it knew, and has counted in `history_bytes`.
@@ -113,7 +116,7 @@ impl Reviewer {
             // The wait is no work, so it earns no rest.
             (self.retry_at, review.began_at) = (now + RETRY, review.began_at + RETRY);
         } else if let Stage::Done = review.stage {
-            shared.doubts.on_reviewed(review.meets, review.history_bytes);
+            shared.doubts.on_reviewed(review.meets, review.history_bytes, review.date);
             (self.count, self.known_cuts) = (self.count + 1, review.cut_count);
             let rest = now.saturating_sub(review.began_at) * REST_FACTOR;
             (self.rested_at, self.current) = (now + rest.min(INTERVAL), None);
@@ -124,13 +127,19 @@ impl Reviewer {
     fn begin_if_due(&self, shared: &Shared, now: Duration) -> Option<Review> {
         let (meets, met) = shared.doubts.demands();
         let is_for_turn = meets.turn != met.turn;
-        let due_at = self.rested_at + if is_for_turn { Duration::ZERO } else { INTERVAL };
+        // Only reviews read the write log, so they must keep up with the scrub.
+        let (date, round) =
+            (shared.head().timestamp, shared.store.options().max_scrub_age / ROUNDS_PER_MAX_AGE);
+        let is_stale = shared.doubts.reviewed_since().is_some_and(|it| date.since(it) > round);
+        let due_at =
+            self.rested_at + if is_for_turn || is_stale { Duration::ZERO } else { INTERVAL };
         let (is_urgent, cut_count) = (meets.urgent != met.urgent, shared.history.table().count());
         let unlisted = if is_urgent || is_for_turn { 0 } else { self.known_cuts };
         (is_urgent || due_at <= now).then(|| Review {
             meets,
             is_for_turn,
             began_at: now,
+            date,
             cut_count,
             known_cuts: self.known_cuts,
             history_bytes: shared.doubts.history_bytes(),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_history::{Caching, FileId, Pages, Place};
-use tidewater_protocol::CutNumber;
+use tidewater_protocol::{CutNumber, Timestamp};
 use tidewater_storage::Error;
 
 use super::check::{Depth, Verdict, check, home_of};
@@ -24,18 +24,32 @@ const SLACK: Duration = Duration::from_secs(1);
 /// every round would make the requests of an hour depend on the length of history.
 const REST: Duration = Duration::from_secs(60);
 /// A round is paced to take this share of the greatest age, which leaves time for stops and outages.
-const ROUNDS_PER_MAX_AGE: u32 = 3;
+pub(super) const ROUNDS_PER_MAX_AGE: u32 = 3;
 /// Two rounds and the rest between them take this share. Beyond it, the scrub makes no pauses.
 const USUAL_STALENESS: f64 = 0.75;
-/// The greatest age binds a history that can be read within it at this pace: 83 TB in 30 days.
+/// For turns and amendments, the greatest age binds only a history that can be read within it at this
+/// pace: 83 TB in 30 days. All members pass that size together, and must still be able to take turns.
 const DEMANDED_BYTES_PER_S: f64 = 32e6;
 
-/// How long ago any chunk may last have been read or written, as a share of the greatest age.
+/// Every chunk has been read or written since then, if there is any.
+pub(crate) fn chunks_read_since(shared: &Shared) -> Option<Timestamp> {
+    if shared.history.table().count() == 0 {
+        return None;
+    }
+    let first = shared.found(shared.history.table().get(CutNumber(0)));
+    Some(
+        shared
+            .doubts
+            .rounds()
+            .read_since()
+            .max(first.map(|it| it.last_timestamp).unwrap_or_default()),
+    )
+}
+
+/// How long ago that may be, as a share of the greatest age.
 fn staleness(shared: &Shared) -> f64 {
-    let Some(first) = shared.found(shared.history.table().get(CutNumber(0))) else { return 0.0 };
-    let read_since = shared.doubts.rounds().read_since().max(first.last_timestamp);
-    let age = shared.head().timestamp.since(read_since);
-    age.div_duration_f64(shared.store.options().max_scrub_age)
+    let age = chunks_read_since(shared).map(|it| shared.head().timestamp.since(it));
+    age.unwrap_or_default().div_duration_f64(shared.store.options().max_scrub_age)
 }
 
 /// W15: whether history is small enough to be read within the greatest age, and has not been.

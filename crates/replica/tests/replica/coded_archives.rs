@@ -11,7 +11,6 @@ use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
 use tidewater_replica::Replica;
 use tidewater_storage::disk::{Caching, Listed, Objects, Pieces};
 use tidewater_storage::{Disk, Identity};
-use tidewater_testkit::expect_failure;
 
 use crate::archives::{harm, rebuild, rebuilds, stops};
 use crate::coding::{CODED, Member, declarations, history};
@@ -159,18 +158,28 @@ fn w4_an_archive_on_the_data_disk_leaves_its_reserve_and_begins_no_step_that_doe
     assert!(member.declared() > Some(0));
 }
 
-/// No fix exists: `journal/bugs/known-3-coded-history-needs-twenty-pieces.md`.
+/// No system can mend that: nineteen pieces hold 95% of the chunk.
 #[test]
-fn coded_history_outlives_the_loss_of_all_but_nineteen_pieces() {
+fn w21_a_chunk_with_nineteen_pieces_is_called_lost_until_there_are_twenty() {
     let history = history();
     let mut member = Member::coded(&history, 0).after_power_loss();
     let chunk = FileId::chunk(&member.rig.cuts()[0]);
     let own = member.rig.reader().duty().pieces;
+    let sound = member.objects().objects.lock().clone();
     own.iter().skip(19).for_each(|piece| harm(&member.rig, &pieces::name(chunk, piece), true));
+    member.rig.replica.keeper.set_hears_all_members(true);
     member.work(60, None);
-    expect_failure("known-3", "a chunk is lost", || {
-        assert!(member.rig.is_whole(), "a chunk is lost")
-    });
+    assert!(!member.rig.is_whole());
+    assert_eq!(member.rig.reader().lost_cuts(), [chunk.number]);
+
+    let twentieth = pieces::name(chunk, own.iter().nth(19).unwrap());
+    member
+        .objects()
+        .objects
+        .lock()
+        .extend(sound.into_iter().filter(|it| it.0.contains(&twentieth)));
+    member.work(60, None);
+    assert!(member.rig.is_whole() && member.rig.reader().lost_cuts().is_empty());
 }
 
 #[test]

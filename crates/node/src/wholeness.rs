@@ -1,0 +1,97 @@
+//! What this validator can truly say of its copy of the log. `/whole` and the metrics say the same.
+
+use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
+
+use tidewater_protocol::{CutNumber, Timestamp};
+
+use crate::parts::Parts;
+
+/// So many runs of lost cuts are named.
+const MOST_RUNS: usize = 20;
+
+/// The answer of `/whole`.
+pub(crate) enum Wholeness {
+    /// Every block and batch has been read or written since then. Of later damage nothing is known (W15).
+    Whole(Timestamp),
+    /// The same, but that is too long ago.
+    Unread(Timestamp),
+    /// No member supplies the chunks of these cuts (W21).
+    Lost(Vec<CutNumber>),
+    Archiving(&'static str),
+    CatchingUp,
+    /// So many blocks are left.
+    Refilling(u64),
+}
+
+impl Wholeness {
+    /// Nothing counts that was read longer ago than `within`, or than `scrub.max_age_s`.
+    pub(crate) fn of(parts: &Parts, within: Duration) -> Self {
+        let (history, reader) = (parts.history(), &parts.queries.reader);
+        let (lost, since) = (reader.lost_cuts(), reader.read_since());
+        let within = within.min(parts.store.options().max_scrub_age);
+        match (history.refill_blocks, since) {
+            _ if !lost.is_empty() => Self::Lost(lost),
+            (0 | 1, _) if let Some(obstacle) = parts.archive_obstacle() => {
+                Self::Archiving(obstacle)
+            }
+            (0, _) if !history.is_whole => Self::CatchingUp,
+            (0 | 1, Some(since)) if parts.clock.now().ledger.since(since) > within => {
+                Self::Unread(since)
+            }
+            (0, Some(since)) => Self::Whole(since),
+            (blocks, _) => Self::Refilling(blocks.max(1)),
+        }
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        matches!(self, Self::Whole(_))
+    }
+}
+
+impl fmt::Display for Wholeness {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let date = |time: &Timestamp| {
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(time.0))
+        };
+        match self {
+            Self::Whole(since) => {
+                write!(formatter, "whole: all read or written since {}", date(since))
+            }
+            Self::Unread(since) => {
+                write!(
+                    formatter,
+                    "unread: some history may not have been read since {}",
+                    date(since)
+                )
+            }
+            Self::Lost(cuts) => write!(formatter, "lost: no member supplies cuts {}", runs(cuts)),
+            Self::Archiving(obstacle) => write!(formatter, "archiving: {obstacle}"),
+            Self::CatchingUp => formatter.write_str("catching up"),
+            Self::Refilling(blocks) => write!(formatter, "refilling: {blocks} blocks left"),
+        }
+    }
+}
+
+/// As in "0 to 3, 7".
+fn runs(cuts: &[CutNumber]) -> String {
+    let name = |run: &[CutNumber]| match run {
+        [first, .., last] => format!("{} to {}", first.0, last.0),
+        _ => run[0].0.to_string(),
+    };
+    let mut runs = cuts.chunk_by(|one, other| one.next() == *other);
+    let named = Vec::from_iter(runs.by_ref().take(MOST_RUNS).map(name)).join(", ");
+    if runs.next().is_some() { named + " and more" } else { named }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn w21_lost_cuts_are_named_in_runs_and_not_without_end() {
+        assert_eq!(runs(&[0, 1, 2, 3, 7, 9, 10].map(CutNumber)), "0 to 3, 7, 9 to 10");
+        let scattered = Vec::from_iter((0..500).map(|it| CutNumber(2 * it)));
+        assert!(runs(&scattered).ends_with(", 36, 38 and more"));
+    }
+}
