@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_node::{Hooks, Node, NodeError, accept_loss};
+use tidewater_ordering::Message::Pong;
 use tidewater_validator::Message;
 
 use crate::forgetting::copy_folder;
@@ -93,7 +95,11 @@ fn a3_late_archives_are_taken_up_although_a_member_without_batches_has_let_the_o
     let mut testnet = network(4);
     testnet.stop(0);
     let paid = pay(&testnet, 1, 5);
-    let has_heard = |it: &Message| !matches!(it, Message::Dissemination(_));
+    static PONGS: AtomicUsize = AtomicUsize::new(0);
+    let has_heard = |it: &Message| {
+        PONGS.fetch_add(matches!(it, Message::Ordering(Pong(_))).into(), Relaxed);
+        !matches!(it, Message::Dissemination(_))
+    };
     let machine = Box::new(move |honest, _: &_, _| Box::new(HearsOnly(honest, has_heard)) as _);
     testnet.start(0, Hooks { machine, ..Hooks::default() });
     let height = |testnet: &Testnet, index| testnet.metric(index, "tidewater_committed_height");
@@ -101,10 +107,13 @@ fn a3_late_archives_are_taken_up_although_a_member_without_batches_has_let_the_o
     wait_until("it has the blocks, and has signed", || {
         height(&testnet, 0) >= goal && fs::read(testnet.mark_path(0)).unwrap() != mark
     });
-    // Without a quorum there is no new certificate, and member 0 soon has the last.
-    for stopping in [[1, 2], [3, 0]] {
-        stopping.into_iter().for_each(|index| testnet.stop(index));
-        std::thread::sleep(Duration::from_secs(2));
+    (1..4).for_each(|index| testnet.stop(index));
+    // Each shows member 0 its last certificate. Two are no quorum, so they make no new one.
+    for index in 1..4 {
+        testnet.start(index, Hooks::default());
+        let before = PONGS.load(Relaxed);
+        wait_until("it has answered", || PONGS.load(Relaxed) >= before + 3);
+        testnet.stop(index);
     }
     let archives = [1, 2, 3].map(|index| PathBuf::from(&testnet.configs[index].archive.location));
     for (index, archive) in (1..).zip(&archives) {
@@ -113,7 +122,7 @@ fn a3_late_archives_are_taken_up_although_a_member_without_batches_has_let_the_o
         fs::write(archive, "").unwrap();
     }
     let marks = [1, 2, 3].map(|index| fs::read(testnet.mark_path(index)).unwrap());
-    (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+    (1..4).for_each(|index| testnet.start(index, Hooks::default()));
     wait_until("they have voted", || {
         (1..).zip(&marks).all(|(index, mark)| fs::read(testnet.mark_path(index)).unwrap() != *mark)
     });
@@ -123,7 +132,7 @@ fn a3_late_archives_are_taken_up_although_a_member_without_batches_has_let_the_o
     }
     let laggard = testnet.nodes[0].take();
     await_restarts(&mut testnet);
-    testnet.nodes[0] = laggard;
+    drop(laggard);
     testnet.start_the_rest();
     assert_all_have(&testnet, &paid);
 }

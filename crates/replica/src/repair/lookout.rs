@@ -59,11 +59,7 @@ impl Lookout {
         if !has_more {
             *retry_at = now;
         }
-        let is_worth_it = has_more && stands_still && *retry_at <= now;
-        if is_worth_it {
-            tracing::warn!("peers do not help, so this validator starts again with its archive");
-        }
-        is_worth_it
+        has_more && stands_still && *retry_at <= now
     }
 
     fn has_more(&mut self, shared: &Shared, archive: &Archive) -> Result<bool, Error> {

@@ -51,10 +51,14 @@ impl Target {
         let awaited = Some(*shared.left_to_peers.lock()).filter(|it| progress.0 < *it);
         let stands_still = self.stands_still(now);
         let answers = self.lookout.is_worth_a_start(shared, stands_still, now);
-        if !stands_still {
+        // A look can take long, and peers may have helped meanwhile.
+        if !stands_still || shared.executed_height() != progress.0 {
             return Ok(has_passed_over_archive);
         }
-        if let Some(awaited) = awaited.or(answers.then_some(Height(u64::MAX))) {
+        if let Some(awaited) = awaited.or(answers.then_some(Height(u64::MAX)))
+            && *shared.restart_below.lock() != awaited
+        {
+            tracing::warn!("peers do not help, so this validator starts again with its archive");
             shared.doubts.give_up_on_peers();
             if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
                 *shared.restart_below.lock() = awaited;

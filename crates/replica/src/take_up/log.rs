@@ -42,9 +42,12 @@ impl Folder<'_> {
             // `accept-loss` writes the furthest ending, and may have dropped votes that the others have.
             let takes_votes = !may_be_undone || self.votes.is_empty();
             match unless_spoiled(self.take_log(name, takes_votes.then_some(*height)))? {
-                Some(true) if self.is_trial => {}
+                Some(true) if self.is_trial => self.take_votes()?,
                 Some(true) => tracing::info!(ending = name, "took up the archive"),
                 is_ours => self.pass_over(name, is_ours),
+            }
+            if self.is_trial && self.lacks_something {
+                break;
             }
         }
         Ok(())
@@ -138,7 +141,12 @@ impl Folder<'_> {
                 Item::Batch(_) | Item::Results(_) if self.is_trial => {}
                 Item::Batch(batch) if is_own => batches.add(batch, self.store)?,
                 Item::Batch(batch) => _ = unnamed.insert(batch.digest()),
-                Item::Results(results) if is_own => self.store.put_results(&results)?,
+                Item::Results(results) if is_own => {
+                    let held = self.store.results(results.statement.height).ok().flatten();
+                    if held.is_none_or(|it| it.statement.epoch < results.statement.epoch) {
+                        self.store.put_results(&results)?;
+                    }
+                }
                 Item::Votes(votes)
                     if is_own && unproven.is_empty() && votes_at.is_some_and(|it| it <= tip.0) =>
                 {
@@ -208,6 +216,13 @@ impl Folder<'_> {
             return Ok(true);
         };
         let commit = Commit { blocks: std::mem::take(unproven), proof };
+        // Each stop's ending repeats the one before, and signatures are dear to check.
+        if commit.blocks.iter().all(|it| self.store.holds_block(it.height()))
+            && matches!(self.store.commit_proof(tip.0), Ok(Some(_)))
+        {
+            self.note_proven(&commit.blocks);
+            return Ok(true);
+        }
         let Ok(commit) = commit.verify(self.epochs.newest()) else { return Ok(false) };
         self.note_proven(&commit.blocks);
         self.lacks_something |= Some(commit.tip().height) > self.store.last_commit_height()?;

@@ -140,6 +140,24 @@ fn a3_a_batch_that_was_open_at_the_stop_is_taken_once_a_peer_shows_its_block() {
 }
 
 #[test]
+fn a3_a_rebuild_stores_nothing_twice_and_a_trial_ends_at_its_first_find() {
+    let history = History::new();
+    let stopped = stopped_after_a_vote(&history);
+    let costs = || {
+        let rebuilt = start(Rig::archiving(&history, Arc::default()), &stopped, None);
+        let mut restored = start(voter(&history, HEIGHT), &stopped, None);
+        let gets = || stopped.objects().requests.lock().gets;
+        (0..20).for_each(|_| restored.tend());
+        let before = gets();
+        assert_eq!(seconds_to_restart(&mut restored), Some(0));
+        (rebuilt.disk.used_bytes(), gets() - before)
+    };
+    let after_one_stop = costs();
+    assert!((0..20).all(|_| stops(&stopped)));
+    assert_eq!(costs(), after_one_stop);
+}
+
+#[test]
 fn a3_a_seal_from_a_peer_does_not_pass_for_the_archive_having_been_taken_up() {
     let history = History::new();
     let (stopped, mut rig) = (stopped_after_a_vote(&history), voter(&history, 3));
