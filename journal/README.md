@@ -130,6 +130,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Reading a book: a part of each chunk, and a cursor that needs no trust](reading-books.md)
 - [An archive that stands alone](an-archive-that-stands-alone.md)
 - [Coded history: what the log agrees on](coded-history-in-the-log.md)
+- [Answers that claim no more than is known](dated-answers.md)
 - [Taking up the archive at any time](taking-up-at-any-time.md)
 - [A review of trimming, repair and "whole"](review-of-repair.md)
 - [One definition of what a rebuild needs](what-a-rebuild-needs.md)

@@ -13,4 +13,6 @@ We tried to have a validator refuse a shared place. It can see a neighbour under
 **No fix exists for the rest.** A piece has a twentieth of its chunk's bytes, so 19 pieces cannot determine the chunk. In general, if any one archive is to be enough, each must hold as much as the history.
 That is the uncoded default, and what the members vote to give up. Only the loss of more than f archives can lead there (X1).
 
-**Test.** `coded_history_outlives_the_loss_of_all_but_nineteen_pieces` is expected to fail.
+**What it says now.** Such a chunk is [called lost](../dated-answers.md), and the rest stands among the assumptions of the promises.
+
+**Test.** `w21_a_chunk_with_nineteen_pieces_is_called_lost_until_there_are_twenty`.

@@ -9,4 +9,6 @@ It also lists the archive's copies of local chunks. If the scrub finds such a co
 It could only never say "whole". The delay can be no shorter than the history's size divided by the rate of reading: 83 TB take a day at 1 GB/s. `scrub.max_age_s` and `scrub.readers` choose that rate.
 We considered ending "whole" for a late scrub above 83 TB too. All members would pass that size together, and then none could take a turn or amend anything.
 
-**Test.** `whole_ends_at_the_moment_that_a_copy_rots` is expected to fail. It also shows that the next review finds the damage.
+**What it says now.** `/whole` [names the time](../dated-answers.md) since which all was read, and fails when that is too long ago, at any size. Turns keep the old test. The rest stands among the assumptions of the promises.
+
+**Tests.** `w15_a_copy_that_has_rotted_is_whole_only_as_of_a_time_before_that`, and `w15_whole_says_since_when_all_was_read_and_a_caller_can_ask_for_less`.

@@ -8,4 +8,6 @@
 **No fix exists.** The operator deletes the data folder and the archive with other programs than ours, which need not even run then. Once the last copy is gone, the hashes that are left cannot give the blocks back.
 A copy can be made no faster than the link carries it, so no order of work wins that race for a long history. `--stolen-or-lost` is the same: the members must be able to replace a validator without its consent, and nothing can show that it is really gone.
 
-**Test.** `history_outlives_a_wipe_of_the_last_whole_member_and_its_archive` is expected to fail. It also shows that the new member does not call itself ready or whole.
+**What it says now.** Such history is [called lost](../dated-answers.md), in place of `refilling` for ever. The rest stands among the assumptions of the promises.
+
+**Tests.** `w21_history_whose_last_copy_is_wiped_is_called_lost_once_every_member_has_been_asked`, and `w21_a_chunk_that_no_member_has_is_called_lost_until_a_backup_turns_up`.

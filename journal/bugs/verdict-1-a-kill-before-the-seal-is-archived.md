@@ -7,7 +7,8 @@
 **Cause.** Since [powercut-3](powercut-3-an-audit-passes-a-stale-archive.md), the archive must have the folder's newest seal. But the archiver looks for new ones only once a second.
 
 **Fix.** The archive may be one seal behind, if it also ends before that cut. The audit then says where it ends, and to keep the folder, as after any crash.
-It still fails an archive that is two behind, or has lost the seal under an ending, or has no seal at all. So does a kill in the second after a network's very first seal.
+It still fails an archive that is two behind, or has lost the seal under an ending.
+At first it also failed any archive without a seal, and so a kill in the second after a network's first seal. Such an archive now counts as one seal behind cut 0.
 
 **Test.** `a6_a_crash_before_the_newest_seal_is_archived_fails_no_audit`.
 

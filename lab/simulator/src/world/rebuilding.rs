@@ -32,7 +32,7 @@ const MOST_FAILURES: usize = 3;
 type Reach = (Epoch, Height);
 
 impl World<'_> {
-    /// A whole member can be rebuilt up to its seal, unless it has damage that it cannot know of yet (known-4).
+    /// A whole member can be rebuilt up to its seal, unless it has damage that it cannot know of yet (W15).
     /// So it is judged before its archive loses objects, when it is whole again after it has noticed a loss,
     /// and after a review. Then it loses more, and stops with a read that fails. If that stop is clean, it can
     /// be rebuilt up to its last block.
