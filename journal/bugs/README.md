@@ -668,7 +668,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [stalls-2: a validator stayed whole while its check of history hung](stalls-2-whole-while-repair-hangs.md)
 - [stalls-3: a validator was whole before its archive's spoiled chunk was replaced](stalls-3-whole-before-the-archive-is-mended.md)
 - [stalls-4: a validator restarted itself into a replay that could not begin](stalls-4-a-restart-without-opening-balances.md)
-- [stalls-5: payments wait for a replay (a part is open)](stalls-5-a-replay-from-pieces.md)
+- [stalls-5: payments wait for a replay](stalls-5-a-replay-from-pieces.md)
 - [stalls-6: a damaged spare copy held up the archive for good](stalls-6-a-spare-copy-holds-up-the-archive.md)
 - [starts-1: a rebuild whose archive failed its reads never looked again](starts-1-a-rebuild-never-looks-again.md)
 - [starts-2: a member whose cutter hung was counted in a turn](starts-2-a-hung-cutter-counts-in-a-turn.md)
@@ -708,6 +708,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [verdict-3: coded reads waited 8 s for members that had died](verdict-3-coded-reads-wait-for-the-dead.md)
 - [keeper-2: a lost mark brought an old loss back](keeper-2-a-lost-mark-revives-an-old-loss.md)
 - [keeper-1: a backup with a seal but not its chunk could not be restored](keeper-1-a-seal-without-its-chunk.md)
+- [wild-2: a validator's commands took files for their own by name](wild-2-files-taken-by-their-names.md)
 - [strain-1: restored folders never took up archives that were ahead only in their votes](strain-1-an-archive-ahead-only-in-votes.md)
 - [strain-2: the clean stop of a restored validator hid its last votes](strain-2-a-stop-hides-a-better-ending.md)
 - [strain-3: a late archive was never taken up, once a lagging peer had let its validator vote](strain-3-a-late-archive-after-a-vote.md)

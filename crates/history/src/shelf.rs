@@ -91,6 +91,7 @@ impl Shelf {
     /// Starts a file. No two drafts may have one `label` at a time.
     pub fn draft(&self, label: &str) -> Result<Draft, Error> {
         let name = format!("{label}.draft");
+        debug_assert!(tidewater_storage::is_own_name(&name), "no start would remove {name}");
         let file = self.disk.create(&name, WriteMode::Direct);
         let file = file.map_err(|error| Error::writing("create", &name, error))?;
         Ok(Draft { shelf: self.clone(), name, file, size_bytes: 0, is_published: false })

@@ -25,9 +25,23 @@ pub fn check_private(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Tells the signer of a folder which network is its own.
+/// Fails if a folder has a genesis file that is not this network's. Says whether it has one.
+pub fn check_network(folder: &Path, genesis: &Genesis) -> io::Result<bool> {
+    match named_network(folder)? {
+        Some(other) if other != genesis.network() => {
+            let problem = "it is of another network; give the signer a new folder";
+            Err(blame(&folder.join(GENESIS_FILE))(io::Error::other(problem)))
+        }
+        named => Ok(named.is_some()),
+    }
+}
+
+/// Tells the signer of a folder which network is its own. It never replaces a file.
 pub fn name_network(folder: &Path, genesis: &Genesis) -> io::Result<()> {
     let path = folder.join(GENESIS_FILE);
+    if check_network(folder, genesis)? {
+        return sync_name(&path).map_err(blame(&path));
+    }
     let new = path.with_added_extension("new");
     let write = || {
         fs::write(&new, genesis.to_json())?;

@@ -33,7 +33,7 @@ mod server;
 mod wire;
 
 pub use desk::Desk;
-pub use files::{check_private, name_network};
+pub use files::{check_network, check_private, name_network};
 pub use keys::Keys;
 pub use left_out::{Acceptance, LeftOut, Lineage};
 pub use link::{Caller, Link, Queue, call_once};

@@ -104,7 +104,8 @@ pub enum Error {
     /// The folder does not say whose it is.
     #[error(
         "the data folder's identity file is missing or damaged; restore the folder from a \
-         backup, or empty it and let the validator catch up"
+         backup, or empty it and let the validator catch up. If its files are not a validator's, \
+         set `data` to a new folder"
     )]
     NoIdentity,
 

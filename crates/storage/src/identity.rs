@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
 use crate::disk::{Disk, WriteMode};
+use crate::names::is_own_name;
 use crate::record::FolderKey;
 use crate::record_file::SECTOR_BYTES;
 use crate::volume::draft_name;
@@ -100,12 +101,11 @@ fn read_label(disk: &dyn Disk) -> Result<Option<Label>, Error> {
     }
 }
 
-/// A new salt would make every record that is already there look like damage.
+/// Without a label, no file is provably ours. And if it is, a new salt would make its records look like damage.
 fn expect_unused(disk: &dyn Disk) -> Result<Option<Label>, Error> {
     let names = disk.list().map_err(|source| Error::io("list", "the data folder", source))?;
-    let prefixes = [crate::log::FILE_PREFIX, crate::voting::FILE_PREFIX];
-    let is_log = |name: &String| prefixes.iter().any(|prefix| name.starts_with(prefix));
-    if names.iter().any(is_log) { Err(Error::NoIdentity) } else { Ok(None) }
+    let is_in_the_way = |name: &String| is_own_name(name) && *name != draft_name(FILE);
+    if names.iter().any(is_in_the_way) { Err(Error::NoIdentity) } else { Ok(None) }
 }
 
 fn encode(label: &Label) -> Vec<u8> {

@@ -9,12 +9,10 @@ use tidewater_protocol::codec;
 use crate::Error;
 use crate::disk::{Disk, File, WriteMode};
 use crate::fuse::Fuse;
+use crate::names::{DRAFT_ENDING, is_numbered, is_own_name};
 use crate::record::{FolderKey, Record};
 use crate::record_file::{RecordFile, RecordWriter, SECTOR_BYTES};
 use crate::scan::Scan;
-
-/// The ending of a file that is still being written, and means nothing after a restart.
-const DRAFT_ENDING: &str = ".draft";
 
 /// Cheap to clone; clones are the same volume.
 #[derive(Clone)]
@@ -47,7 +45,9 @@ impl Volume {
 
     /// The numbers of the files that are called `prefix` and then a number, in rising order.
     pub fn list_numbered(&self, prefix: &str) -> Result<Vec<u64>, Error> {
-        let number = |name: &String| name.strip_prefix(prefix)?.parse().ok();
+        let number = |name: &String| {
+            name.strip_prefix(prefix)?.parse().ok().filter(|_| is_numbered(name, prefix))
+        };
         let mut numbers: Vec<u64> = self.list()?.iter().filter_map(number).collect();
         numbers.sort_unstable();
         Ok(numbers)
@@ -115,7 +115,7 @@ impl Volume {
         let names = self.list()?;
         names
             .iter()
-            .filter(|name| name.ends_with(DRAFT_ENDING))
+            .filter(|name| name.ends_with(DRAFT_ENDING) && is_own_name(name))
             .try_for_each(|name| self.remove(name))
     }
 

@@ -13,7 +13,7 @@ use crate::record_file::{RecordFile, RecordWriter};
 use crate::scan::Scan;
 use crate::volume::Volume;
 
-pub(crate) const FILE_PREFIX: &str = "votes-";
+const FILE_PREFIX: &str = "votes-";
 
 /// Something that ordering wants back after a restart.
 #[derive(Clone, Debug, PartialEq, Eq)]

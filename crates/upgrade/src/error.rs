@@ -34,10 +34,14 @@ pub enum Error {
     OtherUser(PathBuf),
 
     #[error(
-        "{} holds old files on top of an upgraded folder; restore a backup into an empty folder",
+        "{} holds old files beside a folder `before-upgrade`. If that is your own, move it away. If \
+         the files were restored on top of an upgraded folder, restore them into an empty one",
         .0.display()
     )]
     Mixed(PathBuf),
+
+    #[error("{} is not the old release's, and the new one needs its name; move it away", .0.display())]
+    InTheWay(PathBuf),
 
     #[error(
         "replay gives other results for block {0} than the old program stored. Do not upgrade, and \

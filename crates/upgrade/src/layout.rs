@@ -2,11 +2,15 @@
 //!
 //! All of it happens inside the data folder, which may be a mount point, and the only place that the
 //! validator can write. The folder's `identity` is replaced last. So until every other file has
-//! moved, the folder counts as old, and the next start finishes the move.
+//! moved, the folder counts as old, and the next start finishes the move. Only files with a validator's
+//! names are moved or removed. Evidence of lies stays where it is, since nothing can make it again.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use tidewater_storage::is_own_name;
 
 use crate::OldFolder;
 use crate::error::{Error, In};
@@ -22,13 +26,24 @@ const TRIAL: &str = "upgrade-trial";
 pub(crate) struct Layout<'a>(&'a Path);
 
 impl<'a> Layout<'a> {
-    /// Refuses root in another user's folder, since the validator could not use what root made.
+    /// Refuses root in another user's folder, since the validator could not use what root made. It also
+    /// refuses a folder in which somebody else has taken a name that the upgrade needs.
     pub fn of(folder: &'a OldFolder) -> Result<Self, Error> {
         let data = folder.path.as_path();
         let identity = data.join(IDENTITY);
         let is_anothers = identity.metadata().in_file(&identity)?.uid() != 0;
-        let is_refused = is_anothers && rustix::process::geteuid().is_root();
-        if is_refused { Err(Error::OtherUser(data.into())) } else { Ok(Self(data)) }
+        if is_anothers && rustix::process::geteuid().is_root() {
+            return Err(Error::OtherUser(data.into()));
+        }
+        // A switch makes that folder only once all old files are in it.
+        if data.join(OLD).exists() {
+            return if folder.has_log()? { Err(Error::Mixed(data.into())) } else { Ok(Self(data)) };
+        }
+        let is_new = |name: &str| is_own_name(name) && !OldFolder::is_its_name(name);
+        match files_in(data, is_new)?.pop() {
+            Some(name) => Err(Error::InTheWay(data.join(name))),
+            None => Ok(Self(data)),
+        }
     }
 
     pub fn new_folder(&self) -> PathBuf {
@@ -42,11 +57,11 @@ impl<'a> Layout<'a> {
     /// Removes what an earlier trial has left.
     pub fn fresh_trial(&self) -> Result<PathBuf, Error> {
         let trial = self.0.join(TRIAL);
-        remove_folder(&trial).map(|()| trial)
+        vacate(&trial).map(|()| trial)
     }
 
     pub fn accept_trial(&self) -> Result<(), Error> {
-        remove_folder(&self.new_folder())?;
+        vacate(&self.new_folder())?;
         rename(&self.0.join(TRIAL), &self.new_folder())?;
         sync(self.0)
     }
@@ -77,13 +92,13 @@ impl<'a> Layout<'a> {
         } else if !self.is_switching() {
             fs::create_dir(&leaving).in_file(&leaving)?;
         } else if !old.exists() {
-            if !move_all(self.0, &leaving, is_replaced)? {
+            if !move_all(self.0, &leaving, OldFolder::is_its_name)? {
                 let copy = leaving.join(IDENTITY);
                 fs::copy(self.0.join(IDENTITY), &copy).in_file(&copy)?;
                 sync(&copy).and_then(|()| sync(&leaving))?;
                 rename(&leaving, &old)?;
             }
-        } else if !move_all(&new, self.0, |_| true)? {
+        } else if !move_all(&new, self.0, is_written_here)? {
             rename(&new.join(IDENTITY), &self.0.join(IDENTITY))?;
             sync(self.0)?;
             return remove_folder(&new).map(|()| false);
@@ -92,21 +107,23 @@ impl<'a> Layout<'a> {
     }
 }
 
-/// Evidence of lies stays where it is, since nothing can make it again.
-fn is_replaced(path: &Path) -> bool {
-    let name = path.file_name().unwrap_or_default();
-    path.is_file() && !name.as_encoded_bytes().starts_with(b"evidence-")
+/// What a validator may have written while it ran in the new folder.
+fn is_written_here(name: &str) -> bool {
+    is_own_name(name) || name.starts_with("evidence-epoch-")
+}
+
+fn files_in(folder: &Path, is_chosen: fn(&str) -> bool) -> Result<Vec<String>, Error> {
+    let entries: Vec<_> = folder.read_dir().and_then(Iterator::collect).in_file(folder)?;
+    let names = entries.iter().filter(|it| it.path().is_file()).map(fs::DirEntry::file_name);
+    Ok(names.filter_map(|it| it.into_string().ok()).filter(|it| is_chosen(it)).collect())
 }
 
 /// Durably moves what is chosen, but never the identity. Says whether there was any.
-fn move_all(from: &Path, to: &Path, is_chosen: fn(&Path) -> bool) -> Result<bool, Error> {
-    let entries: Vec<_> = from.read_dir().and_then(Iterator::collect).in_file(from)?;
-    let mut has_moved = false;
-    for entry in entries.iter().filter(|it| it.file_name() != IDENTITY && is_chosen(&it.path())) {
-        rename(&entry.path(), &to.join(entry.file_name()))?;
-        has_moved = true;
-    }
-    sync(to).and_then(|()| sync(from)).map(|()| has_moved)
+fn move_all(from: &Path, to: &Path, is_chosen: fn(&str) -> bool) -> Result<bool, Error> {
+    let mut names = files_in(from, is_chosen)?;
+    names.retain(|it| it != IDENTITY);
+    names.iter().try_for_each(|name| rename(&from.join(name), &to.join(name)))?;
+    sync(to).and_then(|()| sync(from)).map(|()| !names.is_empty())
 }
 
 fn rename(from: &Path, to: &Path) -> Result<(), Error> {
@@ -117,8 +134,24 @@ fn sync(path: &Path) -> Result<(), Error> {
     File::open(path).and_then(|file| file.sync_all()).in_file(path)
 }
 
+fn vacate(path: &Path) -> Result<(), Error> {
+    remove_folder(path)?;
+    if path.exists() { Err(Error::InTheWay(path.into())) } else { Ok(()) }
+}
+
+/// Removes a validator's files. The folder stays if it holds any others.
 fn remove_folder(path: &Path) -> Result<(), Error> {
-    if path.exists() { fs::remove_dir_all(path).in_file(path) } else { Ok(()) }
+    if !path.exists() {
+        return Ok(());
+    }
+    let mut names = files_in(path, is_written_here)?;
+    // Files without their label could not be told from a stranger's.
+    names.sort_by_key(|it| it == IDENTITY);
+    names.iter().try_for_each(|name| fs::remove_file(path.join(name)).in_file(path))?;
+    match fs::remove_dir(path) {
+        Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
+        removed => removed.in_file(path),
+    }
 }
 
 #[cfg(test)]
@@ -129,7 +162,7 @@ mod tests {
     fn until_the_last_step_of_a_switch_the_folder_counts_as_old_and_no_file_is_lost() {
         let folder = tempfile::tempdir().unwrap();
         let data = folder.path();
-        let names = [IDENTITY, "segment-0", "votes-0"];
+        let names = [IDENTITY, "segment-0000000000", "votes-0000000000"];
         for (place, text) in [("", "old"), (NEW, "new")] {
             fs::create_dir_all(data.join(place)).unwrap();
             names.iter().for_each(|name| fs::write(data.join(place).join(name), text).unwrap());

@@ -210,8 +210,10 @@ impl ChangeKeys {
                     Some(SignerConfig::Folder(folder)) => folder.clone(),
                     _ => path.with_file_name(signer::FOLDER),
                 };
+                let genesis = self.connection.chain.genesis.read()?;
+                tidewater_signer::check_network(&folder, &genesis)?;
                 let kept = keys.entrust_new(&folder)?;
-                tidewater_signer::name_network(&folder, &self.connection.chain.genesis.read()?)?;
+                tidewater_signer::name_network(&folder, &genesis)?;
                 kept.write_like(path, model)?;
                 output::note(format_args!("{}  {}\n", folder.display(), signer::ADVICE));
                 if settings.signer.is_none() {

@@ -12,6 +12,8 @@ use tidewater_protocol::{
 
 use crate::{files, wallet_file};
 
+/// The name in the genesis of every local network.
+const NAME: &str = "localnet";
 const DEFAULT_VALIDATORS: u16 = 4;
 /// Each wallet's minor units. Maria has none: her first payment opens her account.
 const WALLETS: [(&str, &[(Currency, u64)]); 5] = [
@@ -28,6 +30,18 @@ const RESERVE: u64 = 100;
 
 pub fn wallet_path(folder: &Path, name: &str) -> PathBuf {
     folder.join(format!("wallets/{name}.key"))
+}
+
+/// A start converts the network's files, and amends it with the keys that it finds. So it must be a local one.
+pub fn refuse_other_networks(folder: &Path) -> anyhow::Result<()> {
+    let genesis =
+        files::read_json::<serde_json::Value>(&Network::genesis_path(folder), "a genesis");
+    ensure!(
+        genesis.ok().is_none_or(|it| it["name"] == NAME),
+        "{} holds a network that `localnet` has not made; choose another --dir",
+        folder.display()
+    );
+    Ok(())
 }
 
 pub fn open_or_create(
@@ -82,7 +96,7 @@ fn create(
     }
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut network = Network::new(NetworkPlan {
-        name: "localnet".into(),
+        name: NAME.into(),
         seed: rand::random(),
         parameters: Parameters::for_machines(sites.len(), cores as f64 / sites.len() as f64),
         currencies,

@@ -47,6 +47,7 @@ pub struct Localnet {
 
 impl Localnet {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+        folder::refuse_other_networks(&self.dir)?;
         // It may take long, and Ctrl-C may end it at any moment.
         upgrade::run(&self.dir, output)?;
         let mut interrupt = signal(SignalKind::interrupt())?;

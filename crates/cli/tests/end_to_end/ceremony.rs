@@ -101,11 +101,22 @@ fn a_rehearsal_on_loopback_needs_no_signer_and_a_restored_folder_does_not_fork()
     };
     let mint =
         "--json send --from issuer.key --to holder.key --amount 1 --genesis near/genesis.json";
+    let rename = |from, to| std::fs::rename(folder.path(from), folder.path(to)).unwrap();
+    rename("near/signer", "own-signer");
+    rename("far/signer", "near/signer");
+    let mut misplaced = start("near");
+    crate::harness::eventually("it has stopped", || misplaced.0.try_wait().unwrap().is_some());
+    assert!(folder.path("near/signer/signer.key").exists(), "it has taken another's signer");
+    rename("near/signer", "far/signer");
+    rename("own-signer", "near/signer");
+    folder.write("near/signer/notes.txt", "the operator's");
     for _ in 0..2 {
         let _node = start("near");
         wait_for(&folder, "near/node.toml", "ready");
         folder.run(mint).json(0);
     }
+    assert_eq!(folder.read("near/signer/notes.txt"), "the operator's");
+    assert!(!folder.path("near/signer/signer.key").exists());
     let _restored = start("copy");
     // Any validator may say this for a moment, when it first hears from its signer.
     for pause in [0, 1].map(Duration::from_secs) {

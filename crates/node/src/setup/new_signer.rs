@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use tidewater_protocol::{Digest, Genesis};
-use tidewater_signer::{Keys, Marks, name_network};
+use tidewater_signer::{Keys, Marks, check_network, name_network};
 
 use super::files::{FileError, InFile, parse_file};
 use super::{NodeConfig, SignerConfig, ValidatorKeys, WaitingSigner, keyring, rehearsal};
@@ -31,9 +31,12 @@ pub fn set_up_signer(
     let config = read_settings(settings, address)?;
     let _stopped =
         config.data.exists().then(|| tidewater_storage::Folder::open(&config.data)).transpose()?;
-    keyring::Keyring::read(&config.keys)?;
-    let paths = keyring::list(&config.keys);
-    let all = paths.iter().map(|path| ValidatorKeys::read(path)).collect::<Result<Vec<_>, _>>()?;
+    let owner = keyring::Keyring::read(&config.keys)?.first().owner();
+    let read = |path: PathBuf| ValidatorKeys::read(&path).map(|keys| (keys, path));
+    let found = keyring::list(&config.keys).into_iter().map(read).collect::<Result<Vec<_>, _>>()?;
+    // Another validator's keys may lie beside them, under such a name.
+    let (all, paths): (Vec<_>, Vec<_>) =
+        found.into_iter().filter(|it| it.0.owner() == owner).unzip();
     let open = |path: &Path| File::options().append(true).open(path).in_file(path);
     paths.iter().try_for_each(|path| open(path).map(drop))?;
     let mut file = open(settings)?;
@@ -77,6 +80,10 @@ fn fill_folder(
         .exists()
         .then(|| parse_file(&config.genesis, Genesis::from_json))
         .transpose()?;
+    genesis
+        .iter()
+        .try_for_each(|it| check_network(folder, it).map(drop))
+        .map_err(NodeError::Signer)?;
     let mark = match fs::read(config.mark_path()) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         read => read.in_file(&config.mark_path())?,

@@ -25,10 +25,21 @@ pub(super) fn signer_folder(
     let made = config.keys.with_file_name("signer");
     let kept = home.join(format!(".local/state/tidewater/signer-{}", hex::encode(signer.0)));
     if made.exists() && !kept.exists() {
+        let keys = Keys::read(&made).in_file(&made)?;
+        if keys.link_key() != signer {
+            return Err(FileError::new(
+                &made,
+                "it is another validator's signer; set signer.address",
+            ));
+        }
         // A rename cannot cross file systems. A move that is cut short leaves a lost mark.
-        Keys::read(&made).and_then(|keys| keys.create(&kept)).in_file(&kept)?;
+        keys.create(&kept).in_file(&kept)?;
         fs::copy(made.join(Marks::FILE), kept.join(Marks::FILE)).in_file(&made)?;
-        fs::remove_dir_all(&made).in_file(&made)?;
+        for name in [Keys::FILE, Marks::FILE] {
+            fs::remove_file(made.join(name)).in_file(&made)?;
+        }
+        // It stays if the operator has put anything else there.
+        _ = fs::remove_dir(&made);
     }
     Ok(kept.exists().then_some(kept).inspect(|kept| {
         tracing::warn!(

@@ -19,7 +19,6 @@ use parking_lot::{Mutex, RwLock};
 
 use self::index::Index;
 pub use self::recovery::Recovery;
-pub(crate) use self::segments::FILE_PREFIX;
 use self::segments::Segments;
 use crate::record::{Extent, Kind, Location, Record};
 use crate::record_file::RecordWriter;

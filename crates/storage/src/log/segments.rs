@@ -9,7 +9,7 @@ use crate::Error;
 use crate::record_file::RecordFile;
 use crate::volume::Volume;
 
-pub const FILE_PREFIX: &str = "segment-";
+pub(super) const FILE_PREFIX: &str = "segment-";
 
 const MAX_OPEN_FILES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 

@@ -17,6 +17,21 @@ use crate::error::{Error, In};
 const FORMAT: u32 = 4;
 const SECTOR_BYTES: usize = 4096;
 const IDENTITY_BYTES: usize = 512;
+const FIXED_NAMES: [&str; 4] = ["identity", "inherited", "stamped", "versions"];
+const NUMBERED: [&str; 12] = [
+    "damage-",
+    "handover-",
+    "index-",
+    "moved-",
+    "scrubbed-",
+    "segment-",
+    "short-",
+    "snapshot-",
+    "time-",
+    "unchecked-below-",
+    "votes-",
+    "watermark-",
+];
 
 #[derive(BorshDeserialize)]
 struct Identity {
@@ -74,6 +89,26 @@ impl OldFolder {
     pub(crate) fn check_network(&self, expected: NetworkId) -> Result<(), Error> {
         let wrong = storage::Error::WrongNetwork { found: self.network, expected };
         if self.network == expected { Ok(()) } else { Err(wrong.into()) }
+    }
+
+    /// Whether a release of this format wrote files of this name.
+    pub(crate) fn is_its_name(name: &str) -> bool {
+        let name = name.strip_suffix(".draft").unwrap_or(name);
+        FIXED_NAMES.contains(&name) || NUMBERED.iter().any(|it| storage::is_numbered(name, it))
+    }
+
+    /// Whether any file of its log is still in the folder itself. Only its key makes those checksums.
+    pub(crate) fn has_log(&self) -> Result<bool, Error> {
+        for prefix in ["votes-", "segment-"] {
+            for name in self.numbered(prefix)?.iter().map(|it| format!("{prefix}{it:010}")) {
+                let (path, mut start) = (self.path.join(&name), [0; SECTOR_BYTES]);
+                let count = File::open(&path).and_then(|it| it.read_at(&mut start, 0)).unwrap_or(0);
+                if self.key.of_file(&name).record(&start[..count], 0).is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// The numbers of the files that are called `prefix` and then a number, in rising order.
