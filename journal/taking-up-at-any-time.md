@@ -45,7 +45,7 @@ For the same reason only the furthest of the older endings gives votes: `--drop-
 
 ## Checks
 
-The simulator has [recovering seeds](../lab/simulator/README.md#recoveries). SEEDS
+The simulator has [recovering seeds](../lab/simulator/README.md#recoveries). None failed among 300 of four validators, 80 of seven and 60 of two, nor among 250 fresh wide seeds and 60 coded ones.
 The scripts that found strain-1 and strain-3 pass on two cores.
 
 ## What is left
