@@ -12,7 +12,7 @@
 | `signer set-up` | It took the voting key out of any `validator.key.*`, even another validator's. | Only files with this validator's storage secret change. |
 | the same, and `change-keys --new-signer` | It replaced a `genesis.json` in the signer's folder. | It refuses another network's, before it writes a key. |
 | a rehearsal on loopback | It moved any folder `signer` beside the keys, and deleted whatever else was in it. | The signer's key must be the one that the key file names. Two files move. |
-| `localnet` | It would convert and amend any network in its folder. | Its genesis must have the name that `localnet` gives. |
+| `localnet` | It would convert and amend any network in its folder. | It must have the name or the wallets that `localnet` gives. |
 
 **Sound as they were.** An archive writes and deletes only under `NETWORK-OWNER-6`, which comes from the key file's secret, in a folder and in a bucket. The ceremony creates only files that do not exist. A signer needs its key file.
 

@@ -12,7 +12,7 @@ use tidewater_protocol::{
 
 use crate::{files, wallet_file};
 
-/// The name in the genesis of every local network.
+/// The name in the genesis of a new local network.
 const NAME: &str = "localnet";
 const DEFAULT_VALIDATORS: u16 = 4;
 /// Each wallet's minor units. Maria has none: her first payment opens her account.
@@ -37,7 +37,8 @@ pub fn refuse_other_networks(folder: &Path) -> anyhow::Result<()> {
     let genesis =
         files::read_json::<serde_json::Value>(&Network::genesis_path(folder), "a genesis");
     ensure!(
-        genesis.ok().is_none_or(|it| it["name"] == NAME),
+        genesis.ok().is_none_or(|it| it["name"] == NAME)
+            || wallet_path(folder, WALLETS[0].0).exists(),
         "{} holds a network that `localnet` has not made; choose another --dir",
         folder.display()
     );

@@ -111,5 +111,6 @@ fn localnet_runs_no_network_that_it_has_not_made() {
     drop(folder.localnet(1));
     let genesis = folder.read("localnet/genesis.json").replace("\"localnet\"", "\"kelpline\"");
     folder.write("localnet/genesis.json", genesis);
+    fs::remove_dir_all(folder.path("localnet/wallets")).unwrap();
     folder.run("localnet --validators 4").assert_fails_with("that `localnet` has not made");
 }

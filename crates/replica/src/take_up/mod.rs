@@ -100,6 +100,8 @@ fn unless_spoiled<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
     }
 }
 
+type Stage<'a> = fn(&mut Folder<'a>) -> Result<(), Error>;
+
 struct Folder<'a> {
     store: &'a Store,
     table: &'a Table,
@@ -160,7 +162,7 @@ impl<'a> Folder<'a> {
     }
 
     fn fill(&mut self) -> Result<Vec<String>, Error> {
-        let stages: [fn(&mut Self) -> Result<(), Error>; 5] = [
+        let stages: [Stage<'a>; 5] = [
             |folder| folder.take_handovers(folder.shuns_undone),
             Self::take_newest_seal,
             Self::take_blocks_up_to_the_handover,
