@@ -27,7 +27,7 @@ use crate::setup::{Custody, Identity, newest_trusted_handover, store_trusted_han
 use crate::signer::Signer;
 use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
 use crate::turn_file::TurnFile;
-use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, admin};
+use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, WrapMachine, admin};
 
 /// A running validator. Dropping it stops it, and frees its ports and its data folder.
 ///
@@ -67,11 +67,9 @@ impl Node {
         let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
         let (loss, recall) = identity.recall_loss(config, &store, &*archiving.objects, &custody)?;
-        let early_admin = admin::tell_of_a_replay(&ports.admin, archiving.history.clone())
-            .map_err(NodeError::System)?;
+        let recover = || archiving.recover(&identity, &opening, identity.undone(Some(&loss)));
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
-            archiving.recover(&identity, &opening, identity.undone(Some(&loss)))?;
-        drop(early_admin);
+            admin::telling_of_a_replay(&ports.admin, &archiving.history, recover)?;
         identity.go_by(loss, config, &store, &*archiving.objects)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();
@@ -81,9 +79,8 @@ impl Node {
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
         let turn = TurnFile::open(&config.data, clock.now().ledger)?;
         restored.carryover.hold_turn_until(turn.ends_at().map(|it| clock.now().uptime_at(it)));
-        let (settings, newest) = (validator_settings(config), hooks.newest_version);
-        let (wrap, signer) = (hooks.machine, Contact::Unheard);
-        let mut machines = Machines { settings, wrap, newest_version: newest, signer };
+        let newest = hooks.newest_version;
+        let mut machines = machines(config, hooks.machine, newest);
         let memory = memory.for_epoch(&seat.epochs, guests, restored.executed_timestamp);
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
@@ -198,9 +195,10 @@ fn plan_memory(
     Ok(memory)
 }
 
-fn validator_settings(config: &NodeConfig) -> tidewater_validator::Config {
+fn machines(config: &NodeConfig, wrap: WrapMachine, newest_version: u32) -> Machines {
     let join_lead = Duration::from_secs(config.snapshots.join_lead_s.into());
-    tidewater_validator::Config { join_lead, ..Default::default() }
+    let settings = tidewater_validator::Config { join_lead, ..Default::default() };
+    Machines { settings, wrap, newest_version, signer: Contact::Unheard }
 }
 
 fn spawn_disk_threads(

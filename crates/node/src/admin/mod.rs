@@ -22,7 +22,7 @@ use tidewater_validator::Evidence;
 use tokio::sync::Mutex;
 
 use self::login::Login;
-pub(crate) use self::server::{start, tell_of_a_replay};
+pub(crate) use self::server::{start, telling_of_a_replay};
 use crate::backend::NodeBackend;
 use crate::metrics::Readings;
 use crate::parts::Parts;

@@ -16,8 +16,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::AbortHandle;
 
 use super::Login;
-use crate::NodeConfig;
 use crate::parts::Parts;
+use crate::{NodeConfig, NodeError};
 
 /// Beyond this many connections, the oldest is closed. Refusing the newest would let idle ones lock
 /// monitoring out.
@@ -41,20 +41,22 @@ pub(crate) fn start(
     Ok(runtime)
 }
 
-/// Serves the admin port during a start, from the moment that it begins a replay, until the returned
-/// runtime is dropped. In any other start, callers wait for the real answers.
-pub(crate) fn tell_of_a_replay(
+/// Runs `recover`, and serves the admin port from the moment that it begins a replay. In any other
+/// start, callers wait for the real answers.
+pub(crate) fn telling_of_a_replay<T>(
     port: &std::net::TcpListener,
-    history: Arc<History>,
-) -> io::Result<Runtime> {
-    let (runtime, port) = runtime_for(port.try_clone()?)?;
+    history: &Arc<History>,
+    recover: impl FnOnce() -> Result<T, tidewater_storage::Error>,
+) -> Result<T, NodeError> {
+    let (runtime, port) = port.try_clone().and_then(runtime_for).map_err(NodeError::System)?;
+    let history = history.clone();
     runtime.spawn(async move {
         while history.replay().is_none() {
             tokio::time::sleep(REPLAY_POLL_INTERVAL).await;
         }
         accept_forever(port, super::routes_of_a_replay(history)).await;
     });
-    Ok(runtime)
+    Ok(recover()?)
 }
 
 fn runtime_for(port: std::net::TcpListener) -> io::Result<(Runtime, TcpListener)> {
