@@ -13,10 +13,6 @@ These have no marked test.
 - cashier-4: a stale SQLite log that an earlier release began has no stamp, so a backup that is restored beside it can still pay twice.
 - payback-4: a connector of a33a3976 that ran on against the migrated PostgreSQL left a false "rejected". The upgrade's steps stop all copies first.
 
-## Under load
-
-- While links were reset at 15% of reads and f were down, 13 transfers expired at a validator that had taken them, and that paid two later ones.
-
 ## Not tried since the fixes
 
 A liar that signs, or validators with wrong clocks, against the new outboxes. A real S3 service.

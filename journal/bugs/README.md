@@ -510,6 +510,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [load-3: a validator that could not write its votes said `ready`](load-3-votes-that-cannot-be-written.md)
 - [load-4: after 25 s of lost large packets, a validator's batch lanes stayed dead](load-4-lanes-stay-dead-after-packet-loss.md)
 - [load-5: a large submission's refusal was lost in a reset](load-5-refusal-lost-in-a-reset.md)
+- [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md)
 - [loss-1: the awaited member answers without its archive, so archived payments are undone](loss-1-a-member-answers-without-its-archive.md)
 - [loss-2: the furthest member died during the roll call, and `--without` did not help](loss-2-the-furthest-member-dies.md)
 - [loss-3: a wipe forgets who is left out](loss-3-a-wipe-forgets-who-is-left-out.md)
