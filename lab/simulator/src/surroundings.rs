@@ -103,6 +103,7 @@ impl Scenario {
         }
         // Tickets are signatures on the network's name, so each run needs a name of its own.
         keys.genesis.name = format!("run {}", self.seed);
+        keys.genesis.version = self.version;
         keys.committee = Meter::new(size).committee(&keys.genesis);
         keys
     }

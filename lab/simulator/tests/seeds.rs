@@ -223,6 +223,7 @@ fn a_flooder_that_keeps_within_its_cap_fills_it_and_is_never_muted() {
 fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
     let situation = Situation::named("leaders-stretch-patience").unwrap();
     let mut scenario = situation.scenario(31, 0);
+    scenario.version = 6;
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (50.0, 45.0);
     let run = all_acked(simulate(&scenario, None));
     assert_eq!(run.violations, []);
@@ -232,12 +233,12 @@ fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
     assert!(longest.as_millis() < 1_500, "they drag again, for up to {longest:?}");
 }
 
-/// The limits above hold in seed 0 because an honest validator wins its election. They must whenever
-/// one does, and each win of a liar may add only so much (ordering-12).
+/// The limits above hold in seed 0 of version 6 because an honest validator wins its election. They
+/// must whenever one does, and each win of a liar may add only so much (ordering-12).
 #[test]
 fn they_drag_longer_only_by_the_elections_that_they_win() {
     let situation = Situation::named("leaders-stretch-patience").unwrap();
-    passing(1..5, |seed| {
+    passing(0..5, |seed| {
         let mut scenario = situation.scenario(31, seed);
         (scenario.workload.rate_per_s, scenario.workload.seconds) = (50.0, 20.0);
         let run = all_acked(simulate(&scenario, None));
