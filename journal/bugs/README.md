@@ -403,7 +403,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-42: the campaign with 100 validators filled the machine's memory](campaign-42-the-campaign-filled-the-memory.md)
 - [cashier-1: an open quote made `pay-file` pay one row's sum to the next row's payee](cashier-1-an-open-quote-joins-two-rows.md)
 - [cashier-2: `pay-file` paid 4,712.00 for `Rechnung 4711; 4712;950,00`](cashier-2-a-semicolon-in-a-text.md)
-- [cashier-5: Python's outbox repeats old refusals (open)](cashier-5-old-refusals-in-python.md)
+- [cashier-5: Python's outbox repeated old refusals](cashier-5-old-refusals-in-python.md)
 - [cashier-6: `pay-file` paid a settled hold's respelled reference](cashier-6-a-respelled-hold.md)
 - [connect-1: a date in another order was paid twice](connect-1-a-date-in-another-order.md)
 - [connect-2: during a restore, webhooks and readers jumped over the backup's movements](connect-2-restore-skips-movements.md)
@@ -728,3 +728,5 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [wild-1: the connector's first start emptied the bank's own tables](wild-1-a-table-is-adopted-by-its-name.md)
 - [user-1: `submit` blamed the wrong leg](user-1-legs-counted-two-ways.md)
 - [strain-4: a proof that was made at a handover never verified](strain-4-a-proof-at-a-handover.md)
+- [books-3: `cancel` denied an applied settlement](books-3-a-settlement-without-a-claim.md)
+- [books-4: `cancel` called an earlier gateway's rejection paid](books-4-an-old-gateways-rejection.md)

@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tidewater_client::{OutboxAnswer, OutboxError, SubmitError, Used, hold_life};
+use tidewater_client::{Outbox, OutboxAnswer, OutboxError, SubmitError, Used, hold_life};
 use tidewater_protocol::{Order, Outcome, Receipt, Rejection, Timestamp, Transfer, TransferId};
 use utoipa::ToSchema;
 
@@ -140,7 +140,7 @@ impl Payment {
         let Used::Settled(transfer, receipt) = used else {
             return Self::conflict(used.id(), OutboxError::Undone(used.id()));
         };
-        let (status, reason) = match gateway_code(transfer) {
+        let (status, reason) = match Outbox::gateway_code(transfer) {
             Some(code) => (Status::Rejected, Some(code.into())),
             None if used.is_note() => (Status::Cancelled, None),
             None => return Self::settled(receipt),
@@ -176,12 +176,6 @@ fn with_claimants(reason: impl ToString, sent: &Transfer) -> String {
         ),
         None => reason.to_string(),
     }
-}
-
-/// The ISO 20022 gateway uses up a rejected UETR by a note, or by a payment to oneself, with the reason in its memo.
-fn gateway_code(transfer: &Transfer) -> Option<&str> {
-    let code = str::from_utf8(transfer.memo().strip_prefix(b"RJCT ")?).ok()?.split(' ').next();
-    code.filter(|_| !transfer.resolves() && transfer.legs().all(|leg| leg.from == leg.to))
 }
 
 pub(crate) fn rfc_3339(date: Timestamp) -> String {

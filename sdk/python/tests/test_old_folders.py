@@ -11,7 +11,7 @@ from conftest import BINARY
 from payers import Payer
 from test_references import TOO_MUCH, accept_loss, fund
 
-from tidewater import Transfer, reference
+from tidewater import Outbox, Transfer, reference
 
 # Alice has made the first payment of the network, so her book is open already.
 for_each_sdk = partial(payers.for_each_sdk, commands_wallet="provider")
@@ -159,3 +159,12 @@ def test_a_note_that_a_loss_has_undone_is_made_again(start):
 
     with start() as localnet:
         for_each_sdk(localnet, after)
+
+
+def test_an_old_gateways_rejection_is_not_called_paid(localnet):
+    payer = Payer(localnet, "command", "carol")
+    rejection = old_order(payer, "R", 1, claims=True, to=payer.wallet.address, memo=b"RJCT AM04")
+    assert (client := localnet.client()).submit(rejection).applied
+    record = Outbox(client, payer.folder).cancel(payer.wallet, reference("R"))
+    assert (record.transfer.id, record.paid) == (rejection.id, False)
+    assert "Nothing was paid" in localnet.run("cancel", "--from", payer.key, "--reference", "R")

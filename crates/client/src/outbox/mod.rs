@@ -173,7 +173,7 @@ impl Outbox {
     /// call gives another, and the ledger pays at most one of them. Unless it is applied, call this
     /// again to learn what that means for the reference.
     pub async fn store(&self, order: &Order) -> Result<Stored, OutboxError> {
-        let mut request = Request::new(self, order, &Scope::default()).await?;
+        let request = Request::new(self, order, &Scope::default()).await?;
         request.prepare().await?;
         match request.find_or_draft().await? {
             Ok(used) => used.answer_to(order).map(|(sent, receipt)| Stored::Settled(sent, receipt)),

@@ -28,8 +28,6 @@ pub(super) struct Request<'a> {
     outbox: &'a Outbox,
     /// With the group's signer.
     order: Order,
-    /// How many signers the caller has listed.
-    own_signers: usize,
     /// Those that claim come first.
     wallets: Vec<Arc<Wallet>>,
     /// The index of each claiming wallet's signer.
@@ -56,7 +54,6 @@ impl<'a> Request<'a> {
             return Err(TransferError::WrongNetwork.into());
         }
         let (lifetime, cut_off) = (client.lifetime_of(order).await, client.cut_off_of(order));
-        let own_signers = order.signers.len();
         let (mut order, mut claiming) = (order.clone(), payers(client, order)?);
         if let Some(group) = scope.group.filter(|it| !claiming.contains(&it.wallet)) {
             claiming.push(group.wallet);
@@ -75,7 +72,6 @@ impl<'a> Request<'a> {
         Ok(Self {
             outbox,
             order,
-            own_signers,
             wallets,
             claimants,
             lifetime,
@@ -94,7 +90,7 @@ impl<'a> Request<'a> {
     }
 
     /// All that must come before the first search.
-    pub async fn prepare(&mut self) -> Result<(), OutboxError> {
+    pub async fn prepare(&self) -> Result<(), OutboxError> {
         self.outbox.check_version().await?;
         // A hold owns its reference. Every desk would give that one, and get the first desk's receipt.
         if let Action::Settle { hold, .. } | Action::Release { hold, .. } = self.order.action
@@ -104,18 +100,11 @@ impl<'a> Request<'a> {
             return Err(OutboxError::ReferenceInUse(hold));
         }
         let claiming = &self.wallets[..self.claimants.len()];
-        match self.outbox.pay_debts(claiming, self.patience()).await {
-            Err(OutboxError::Forbidden(_)) if !self.needs_claims() => {
-                self.drop_claims();
-                self.wallets.clear();
-                Ok(())
-            }
-            result => result,
-        }
+        self.outbox.pay_debts(claiming, self.patience()).await
     }
 
     pub async fn run<E: From<OutboxError>>(
-        &mut self,
+        &self,
         sign: &impl AsyncFn(&Transfer) -> Result<Transfer, E>,
     ) -> Result<OutboxAnswer, E> {
         let (mut last, mut signatures) = (None::<Submitted>, 0);
@@ -206,28 +195,15 @@ impl<'a> Request<'a> {
     }
 
     /// Whether to sign again, now that the key is still free.
-    async fn is_worth_another(&mut self, result: &Result<Verified<Receipt>, SubmitError>) -> bool {
+    async fn is_worth_another(&self, result: &Result<Verified<Receipt>, SubmitError>) -> bool {
         let now = self.outbox.client.now().await;
         let has_time = self.cut_off.is_none_or(|it| it.since(now) > LEAST_TIME);
         has_time
             && match result.as_ref().map(|it| reason_of(it)) {
                 Ok(Some(Rejection::StaleBook)) => true,
-                // A resolver without an account has no book.
-                Ok(Some(Rejection::NoAccount)) if !self.needs_claims() => self.drop_claims(),
                 Err(SubmitError::Expired(_)) => self.cut_off.is_some(),
                 _ => false,
             }
-    }
-
-    /// A hold ends only once, and a setting has a sequence number, so those are safe without.
-    fn needs_claims(&self) -> bool {
-        matches!(self.order.action, Action::Pay { .. } | Action::Hold { .. } | Action::Note)
-    }
-
-    /// Says whether it had any. The group's signer would be surplus without its claim.
-    fn drop_claims(&mut self) -> bool {
-        self.order.signers.truncate(self.own_signers);
-        !std::mem::take(&mut self.claimants).is_empty()
     }
 
     fn patience(&self) -> Duration {

@@ -37,10 +37,12 @@ impl Used {
         }
     }
 
-    /// Whether it was applied, and is no note.
+    /// Whether it was applied, and is neither a note nor a [gateway's rejection](Outbox::gateway_code).
     pub fn is_paid(&self) -> bool {
-        matches!(self, Self::Settled(_, it) if it.entry().outcome == Outcome::Applied)
+        let Self::Settled(transfer, receipt) = self else { return false };
+        receipt.entry().outcome == Outcome::Applied
             && !self.is_note()
+            && Outbox::gateway_code(transfer).is_none()
     }
 
     /// Whether it is a note.
@@ -149,6 +151,13 @@ impl Outbox {
     /// for the rejection of any order under its reference, and its reason is not that order's.
     pub fn is_veto(transfer: &Transfer) -> bool {
         transfer.memo() == VETO_MEMO && transfer.legs().any(|leg| leg.amount == u64::MAX)
+    }
+
+    /// The reason for which the ISO 20022 gateway has rejected a transaction. It uses up the UETR by a
+    /// note, and earlier releases did by a payment to oneself.
+    pub fn gateway_code(transfer: &Transfer) -> Option<&str> {
+        let code = str::from_utf8(transfer.memo().strip_prefix(b"RJCT ")?).ok()?.split(' ').next();
+        code.filter(|_| !transfer.resolves() && transfer.legs().all(|leg| leg.from == leg.to))
     }
 }
 

@@ -8,6 +8,7 @@ from typing import NamedTuple, Self
 from ._address import address_bytes
 from ._codec import text
 from ._deadline_claims import counts_for, has_claim
+from .actions import Note
 from .proofs import Record
 
 _LAYOUT = struct.Struct("<16sQ")
@@ -24,7 +25,9 @@ class Entry(NamedTuple):
 
     @classmethod
     def of(cls, key: bytes, record: Record) -> Self:
-        flags = _UNPAID * (not record.paid) | _BY_OUTBOX * has_claim(record.transfer)
+        flags = _UNPAID * (not _is_entered_as_paid(record)) | _BY_OUTBOX * has_claim(
+            record.transfer
+        )
         return cls(key, record.receipt.position | flags)
 
     @property
@@ -53,8 +56,13 @@ class Entry(NamedTuple):
         order = record.transfer.order
         keys = [it.key for it in order.claims if order.signers[it.signer].wallet == wallet]
         keys += [order.reference] * counts_for(wallet, record.transfer)
-        is_same = (self.position, self.is_paid) == (record.receipt.position, record.paid)
+        is_same = self.position == record.receipt.position
+        is_same &= self.is_paid == _is_entered_as_paid(record)
         return is_same and self.key in keys
+
+
+def _is_entered_as_paid(record: Record) -> bool:
+    return record.receipt.applied and not isinstance(record.transfer.order.action, Note)
 
 
 def rank(word: int) -> int:

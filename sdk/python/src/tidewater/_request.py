@@ -14,9 +14,9 @@ from ._book_entries import Entry, rank
 from ._deadline_claims import not_claiming
 from ._used import Used, used_by
 from ._wallet_keys import WalletKeys
-from .actions import Hold, Note, Pay, Release, Settle
+from .actions import Release, Settle
 from .client import Client
-from .errors import Expired, Forbidden, NoReceipt, Refused, Unavailable, UnknownOutcome
+from .errors import Expired, NoReceipt, Refused, Unavailable, UnknownOutcome
 from .proofs import Outcome, Receipt, Record
 from .transfer import Claim, Order, Transfer, TransferId, carried_text, payers_of
 
@@ -57,7 +57,7 @@ class Request:
         self._heads: dict[str, bytes] = {}
         self._folders_answers: list[Used] = []
         self._last: tuple[Transfer, Receipt | NoReceipt] | None = None
-        self._signatures, self._needs_claims = 0, isinstance(order.action, Pay | Hold | Note)
+        self._signatures = 0
 
     def distrust_copies(self) -> None:
         self._fresh = time.monotonic()
@@ -75,17 +75,10 @@ class Request:
         self._folders_answers = list(filter(None, answers))
         fresh = max(self._fresh, self._began) if self._folders_answers else self._fresh
         for payer in self.payers:
-            try:
-                result = payer.book.search(key, fresh)
-            except Forbidden:
-                # A resolver of others' money may lack a pass. The ledger ends a hold only once.
-                if self._needs_claims:
-                    raise
+            if isinstance(result := payer.book.search(key, fresh), Entry):
+                found.append((payer, result))
             else:
-                if isinstance(result, Entry):
-                    found.append((payer, result))
-                else:
-                    self._heads[payer.wallet] = result
+                self._heads[payer.wallet] = result
         self.wanted = min(found, key=lambda it: rank(it[1].word), default=None)
 
     def conclude(self, record: Record | None) -> None:
@@ -101,7 +94,7 @@ class Request:
             self.ending = self._tell(used)
         elif hold := self._hold_with_this_key():
             self.ending = Used(hold.transfer.id, hold)
-        elif self._last and not self._prepare_to_sign_again(self._last[1]):
+        elif self._last and not self._is_worth_another(self._last[1]):
             self.ending = _unpaid_so_far(*self._last)
 
     def _tell(self, used: Used) -> Used | NoReceipt:
@@ -123,14 +116,10 @@ class Request:
             raise Unavailable(f"no validator shows the hold {action.hold.hex()}")
         return hold if hold.transfer.order.reference == self.order.reference else None
 
-    def _prepare_to_sign_again(self, result: Receipt | NoReceipt) -> bool:
+    def _is_worth_another(self, result: Receipt | NoReceipt) -> bool:
         if self._signatures >= _MAX_SIGNATURES:
             return False
         outcome = result.outcome if isinstance(result, Receipt) else None
-        # A resolver without an account has no book.
-        if outcome is Outcome.NO_ACCOUNT and self._heads and not self._needs_claims:
-            self.payers, self._heads = [], {}
-            return True
         if self._cut_off_us is None:
             return outcome is Outcome.STALE_BOOK
         has_time = self._cut_off_us - self._client.now_us() > _LEAST_LIFETIME_US

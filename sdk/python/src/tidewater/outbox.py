@@ -23,7 +23,7 @@ from ._wallet_keys import WalletKeys
 from ._window import send_all
 from .actions import Note
 from .client import Client
-from .errors import Forbidden, NoReceipt, Unavailable
+from .errors import NoReceipt, Unavailable
 from .proofs import Receipt, Record
 from .transfer import Order, Party, Signer, Transfer
 
@@ -142,9 +142,7 @@ class Outbox:
             if not self._client.epochs.newest.has_books:
                 raise Unavailable(_UPGRADING)
         for payer in {payer for it in group if not it.carries_over for payer in it.payers}:
-            # The search says whether the request can do without that book.
-            with suppress(Forbidden):
-                payer.carry_over(partial(self._note_answers, payer.wallet))
+            payer.carry_over(partial(self._note_answers, payer.wallet))
         positions = defaultdict[WalletKeys, list[int]](list)
         for request in group:
             request.search()

@@ -8,7 +8,7 @@ from typing import Self
 from ._address import address_bytes, canonical
 from ._anchors import check_anchor, is_under_handover, root_from, verified_path
 from ._codec import Json, amount, currency, flag, times, uint, unhex, untrusted
-from .actions import DailyLimit, Note, Policy, Release, Settle, optional_policy
+from .actions import DailyLimit, Note, Pay, Policy, Release, Settle, optional_policy
 from .committee import Committee
 from .configuration import date_of, encode_results
 from .epochs import Chain, Epochs
@@ -157,8 +157,14 @@ class Record:
 
     @property
     def paid(self) -> bool:
-        """Whether it took effect. A note is applied too, but pays nothing."""
-        return self.receipt.applied and not isinstance(self.transfer.order.action, Note)
+        """Whether it took effect, and is neither a note nor the ISO 20022 gateway's rejection.
+
+        Earlier gateways kept a rejection as a payment to oneself.
+        """
+        order = self.transfer.order
+        is_rejection = order.memo.startswith(b"RJCT ") and isinstance(order.action, Pay)
+        is_rejection &= all(leg.sender == leg.payee for leg in order.legs)
+        return self.receipt.applied and not (is_rejection or isinstance(order.action, Note))
 
     @property
     def reference(self) -> bytes | None:
