@@ -76,8 +76,10 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A signer outside the validator's disk](signer.md)
 - [A review of the signer](review-of-the-signer.md)
 - [Accepting a loss](accepting-a-loss.md)
+- [No look-up without witnesses](witnesses.md)
 - [Who can take part](who-can-take-part.md)
 - [Three clocks: uptime, the date and the ledger's time](three-clocks.md)
+- [A voter goes by its own clock](own-clock.md)
 
 ## Signatures and CPU
 
@@ -125,8 +127,11 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [One repair loop, and a write log without an index](one-repair-loop.md)
 - [Old history at the speed of new: signposts, audits in parts, and refills](old-history.md)
 - [An index of every movement, and round trips that are shared](every-movement.md)
+- [Reading a book: a part of each chunk, and a cursor that needs no trust](reading-books.md)
 - [An archive that stands alone](an-archive-that-stands-alone.md)
 - [Coded history: what the log agrees on](coded-history-in-the-log.md)
+- [Answers that claim no more than is known](dated-answers.md)
+- [Taking up the archive at any time](taking-up-at-any-time.md)
 - [A review of trimming, repair and "whole"](review-of-repair.md)
 - [One definition of what a rebuild needs](what-a-rebuild-needs.md)
 - [A review of the archive and of the read path](review-of-the-archive.md)

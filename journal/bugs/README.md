@@ -277,7 +277,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [outages-8: a guest on a folder that was over a day old took old blocks for the present](outages-8-guest-on-an-old-folder.md)
 - [outages-9: the answer to the ping on a new link was ignored](outages-9-ping-on-a-new-link.md)
 - [outages-10: while the ledger's time is ahead, a deadline by the true time cannot be met](outages-10-deadlines-by-the-true-time.md)
-- [outages-11: after an outage of over a day, the network waits for its operators (open)](outages-11-outage-of-over-a-day.md)
+- [outages-11: after an outage of over a day, the network waits for its operators](outages-11-outage-of-over-a-day.md)
 - [outages-12: one liar could keep the ledger's time ahead for good](outages-12-liar-keeps-up-a-lead.md)
 - [outages-13: no validator could join while the ledger's time was ahead](outages-13-no-newcomer-while-ahead.md)
 - [outages-14: with the ledger ahead, a network whose validators started seconds apart did not serve](outages-14-staggered-start-while-ahead.md)
@@ -403,7 +403,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [campaign-42: the campaign with 100 validators filled the machine's memory](campaign-42-the-campaign-filled-the-memory.md)
 - [cashier-1: an open quote made `pay-file` pay one row's sum to the next row's payee](cashier-1-an-open-quote-joins-two-rows.md)
 - [cashier-2: `pay-file` paid 4,712.00 for `Rechnung 4711; 4712;950,00`](cashier-2-a-semicolon-in-a-text.md)
-- [cashier-5: Python's outbox repeats old refusals (open)](cashier-5-old-refusals-in-python.md)
+- [cashier-5: Python's outbox repeated old refusals](cashier-5-old-refusals-in-python.md)
 - [cashier-6: `pay-file` paid a settled hold's respelled reference](cashier-6-a-respelled-hold.md)
 - [connect-1: a date in another order was paid twice](connect-1-a-date-in-another-order.md)
 - [connect-2: during a restore, webhooks and readers jumped over the backup's movements](connect-2-restore-skips-movements.md)
@@ -510,11 +510,14 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [load-3: a validator that could not write its votes said `ready`](load-3-votes-that-cannot-be-written.md)
 - [load-4: after 25 s of lost large packets, a validator's batch lanes stayed dead](load-4-lanes-stay-dead-after-packet-loss.md)
 - [load-5: a large submission's refusal was lost in a reset](load-5-refusal-lost-in-a-reset.md)
+- [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md)
 - [loss-1: the awaited member answers without its archive, so archived payments are undone](loss-1-a-member-answers-without-its-archive.md)
 - [loss-2: the furthest member died during the roll call, and `--without` did not help](loss-2-the-furthest-member-dies.md)
 - [loss-3: a wipe forgets who is left out](loss-3-a-wipe-forgets-who-is-left-out.md)
 - [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md)
-- [losses-1: a member that was left out, and reaches nobody, gives void receipts (open)](losses-1-a-lone-member-gives-void-receipts.md)
+- [loss-5: a signer that could not be asked was taken to know of no loss](loss-5-a-signer-that-cannot-be-asked.md)
+- [loss-6: a changed digit in the record of a loss let undone blocks in](loss-6-a-changed-digit-in-the-record.md)
+- [losses-1: a member that was left out, and reaches nobody, gives void receipts](losses-1-a-lone-member-gives-void-receipts.md)
 - [members-1: after `accept-loss`, an outbox paid nothing new, and later paid twice](members-1-outboxes-after-a-loss.md)
 - [members-2, known-102: after `accept-loss`, the feed skipped new credits](members-2-feed-skips-credits-after-a-loss.md)
 - [members-3: a member that returns after `accept-loss` halts the recovered network](members-3-returning-member-halts-the-network.md)
@@ -620,6 +623,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [recovery-9: a history that b1e7e849 had upgraded was called a fork](recovery-9-an-early-move-and-two-releases.md)
 - [relapse-1: a restored member without peers gives undone receipts (open)](relapse-1-an-old-backup-without-peers.md)
 - [repay-4: one failed signer stopped all of a connector's wallets](repay-4-one-signer-stops-all-wallets.md)
+- [relapse-1: a restored member without peers gives undone receipts](relapse-1-an-old-backup-without-peers.md)
+- [repay-4: one failed signer stops all of a connector's wallets (open)](repay-4-one-signer-stops-all-wallets.md)
 - [repay-9: a rejection hid a payment that no outbox had made](repay-9-a-rejection-hides-a-plain-payment.md)
 - [rescue-1: blocks that were held in full went with their incomplete commit](rescue-1-held-blocks-go-with-their-commit.md)
 - [rescue-2: a restore to an earlier epoch brought a lost handover back](rescue-2-a-restore-to-an-earlier-epoch.md)
@@ -667,7 +672,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [stalls-2: a validator stayed whole while its check of history hung](stalls-2-whole-while-repair-hangs.md)
 - [stalls-3: a validator was whole before its archive's spoiled chunk was replaced](stalls-3-whole-before-the-archive-is-mended.md)
 - [stalls-4: a validator restarted itself into a replay that could not begin](stalls-4-a-restart-without-opening-balances.md)
-- [stalls-5: payments wait for a replay (a part is open)](stalls-5-a-replay-from-pieces.md)
+- [stalls-5: payments wait for a replay](stalls-5-a-replay-from-pieces.md)
 - [stalls-6: a damaged spare copy held up the archive for good](stalls-6-a-spare-copy-holds-up-the-archive.md)
 - [starts-1: a rebuild whose archive failed its reads never looked again](starts-1-a-rebuild-never-looks-again.md)
 - [starts-2: a member whose cutter hung was counted in a turn](starts-2-a-hung-cutter-counts-in-a-turn.md)
@@ -676,6 +681,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [tally-2: f+1 slow clocks date payments back into an outage (open)](tally-2-slow-clocks-after-an-outage.md)
 - [tally-3: after an outage of over a day, one stopped clock dates payments back (open)](tally-3-one-stopped-clock-after-a-long-outage.md)
 - [tally-4: a paid settlement's reference is called expired](tally-4-a-paid-settlement-is-called-expired.md)
+- [tally-2: f+1 slow clocks date payments back into an outage](tally-2-slow-clocks-after-an-outage.md)
+- [tally-3: after an outage of over a day, one stopped clock dates payments back](tally-3-one-stopped-clock-after-a-long-outage.md)
+- [tally-4: a paid settlement's reference is called expired (open)](tally-4-a-paid-settlement-is-called-expired.md)
 - [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
 - [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
 - [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)
@@ -697,6 +705,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [twice-3: Python and Java did not sync the name of the handovers' file](twice-3-handovers-that-a-power-cut-takes.md)
 - [twice-4: `verify --received` passed a proof that a loss had undone](twice-4-a-proof-that-a-loss-has-undone.md)
 - [twice-4: after an old backup, a running connector paid nothing](twice-4-an-old-backup-stops-payments.md)
+- [undone-1: below version 6, a member without a record of the loss gave void receipts](undone-1-an-undone-archive-below-version-6.md)
 - [unloss-1: a backup that held undone blocks started](unloss-1-a-backup-with-undone-blocks.md)
 - [unloss-2: a signer's damaged record passed for no loss](unloss-2-a-damaged-record-at-the-signer.md)
 - [unloss-3: the member that held the blocks did not vote for their new proof](unloss-3-the-holder-does-not-vote.md)
@@ -706,6 +715,10 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [verdict-3: coded reads waited 8 s for members that had died](verdict-3-coded-reads-wait-for-the-dead.md)
 - [keeper-2: a lost mark brought an old loss back](keeper-2-a-lost-mark-revives-an-old-loss.md)
 - [keeper-1: a backup with a seal but not its chunk could not be restored](keeper-1-a-seal-without-its-chunk.md)
+- [wild-2: a validator's commands took files for their own by name](wild-2-files-taken-by-their-names.md)
+- [strain-1: restored folders never took up archives that were ahead only in their votes](strain-1-an-archive-ahead-only-in-votes.md)
+- [strain-2: the clean stop of a restored validator hid its last votes](strain-2-a-stop-hides-a-better-ending.md)
+- [strain-3: a late archive was never taken up, once a lagging peer had let its validator vote](strain-3-a-late-archive-after-a-vote.md)
 - [tally-1: a restored data folder ignored its own archive](tally-1-a-restored-folder-ignores-its-archive.md)
 - [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
 - [vetoes-2: the connector's migration was quadratic on PostgreSQL](vetoes-2-a-quadratic-migration.md)
@@ -715,3 +728,5 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [wild-1: the connector's first start emptied the bank's own tables](wild-1-a-table-is-adopted-by-its-name.md)
 - [user-1: `submit` blamed the wrong leg](user-1-legs-counted-two-ways.md)
 - [strain-4: a proof that was made at a handover never verified](strain-4-a-proof-at-a-handover.md)
+- [books-3: `cancel` denied an applied settlement](books-3-a-settlement-without-a-claim.md)
+- [books-4: `cancel` called an earlier gateway's rejection paid](books-4-an-old-gateways-rejection.md)
