@@ -4,7 +4,7 @@ from bisect import bisect_left
 from dataclasses import dataclass, field
 
 import formats
-from formats import HOLD, NOTE, PAY, Transfer
+from formats import HOLD, NOTE, PAY, RELEASE, SETTLE, Transfer
 from state import State, codes
 
 # An account's credits stop moving its cursor after so many in a row, or so many movements in all.
@@ -76,14 +76,16 @@ class Books:
     def check(self, position: int, transfer: Transfer) -> list[int]:
         """B3 and B6, once keys and approvals have passed."""
         state = self.state
-        if not all(self.has_account(it.wallet) for it in transfer.claims):
+        known = {it for it, _, _ in transfer.claims if it in self.open or self.has_account(it)}
+        # No run is long enough to fill the room for resolvers without an account.
+        exempt = {transfer.signers[0][0]} if transfer.kind in (SETTLE, RELEASE) else set()
+        if any(it.wallet not in known | exempt for it in transfer.claims):
             return codes(no_account=True)
-        for wallet, _, _ in transfer.claims:
-            if wallet not in self.open:
-                self.open[wallet] = self.opening(wallet, position)
-                self.extend_window()
+        for wallet in known - self.open.keys():
+            self.open[wallet] = self.opening(wallet, position)
+            self.extend_window()
         for wallet, head, key in transfer.claims:
-            book = self.open[wallet]
+            book = self.open.get(wallet) or self.opening(wallet, position)
             is_present = head == book.heads[-1] and book.last_height < state.height
             if not is_present and book.replaced_heads.get(head, -1) < state.now:
                 return codes(stale_book=True)
@@ -99,6 +101,8 @@ class Books:
             have_passed and transfer.claims and transfer.kind in (PAY, HOLD)
         )
         for wallet, key in transfer.keys() if is_entered else []:
+            if transfer.claims and wallet not in self.open:
+                self.open[wallet] = self.opening(wallet, position)
             if book := self.open.get(wallet):
                 end = self.extend_window()
                 if book.last_height < self.state.height:

@@ -45,7 +45,7 @@ def digest_of(log):
 
 def is_undone(code):
     """Whether legs had moved before the rejection. Claims and limits are checked before any has."""
-    early = "duplicate_reference", "approval_required"
+    early = "duplicate_reference", "approval_required", "stale_book"
     return code >= 32 and formats.REJECTIONS[code % 32 - 1] not in early
 
 

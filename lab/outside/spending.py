@@ -11,7 +11,9 @@ from books import Books
 from formats import HOLD, PAY, Leg, Terms, Transfer
 from state import DAY_US, Account, AccountName, ClaimName, Hold, State, Wallet, codes
 
-NEVER_KEPT = codes(wrong_key=True, approval_required=True, duplicate_reference=True)
+NEVER_KEPT = codes(
+    wrong_key=True, approval_required=True, duplicate_reference=True, stale_book=True
+)
 
 
 class Spending:
@@ -76,14 +78,15 @@ class Spending:
         self.claimed.append(name)
         return not self.state.is_claimed(*name)
 
-    def claim_by_deadline(self, wallet: bytes, *name: object) -> bool:
+    def claim_by_deadline(self, wallet: bytes, *name: object, leg: int = 0) -> list[int]:
         """B6: a wallet with a book takes no such claim."""
-        return self.claim(*name, wallet, self.transfer.reference) and wallet not in self.books.open
+        is_free = self.claim(*name, wallet, self.transfer.reference)
+        return codes(leg, duplicate_reference=not is_free, stale_book=wallet in self.books.open)[:1]
 
-    def claim_for_group(self) -> bool:
+    def claim_for_group(self) -> list[int]:
         wallet, key = self.transfer.signers[-1]
         is_party = key == self.transfer.signers[0][0] or any(key in it[:2] for it in self.legs)
-        return wallet != key or is_party or self.claim_by_deadline(key, "group")
+        return [] if wallet != key or is_party else self.claim_by_deadline(key, "group")
 
     def claim_reference(self) -> list[int]:
         if (named := self.named_payers()) is None:
@@ -91,9 +94,9 @@ class Spending:
         origins = set(self.sources) - {it[1] for it in self.legs if it[0] != it[1]}
         payers = named or ({self.sources[0], *origins} if origins else set(self.sources))
         for index, wallet in enumerate(self.sources):
-            if wallet in payers and not self.claim_by_deadline(wallet):
-                return codes(index, duplicate_reference=True)
-        return codes(duplicate_reference=not self.claim_for_group())
+            if wallet in payers and (failures := self.claim_by_deadline(wallet, leg=index)):
+                return failures
+        return self.claim_for_group()
 
     def refuse_a_repeat(self) -> list[int]:
         """Under a policy, other keys can sign the same payment, which gives it another id."""
@@ -200,9 +203,10 @@ class Spending:
             return failures
         if amounts and self.transfer.claim_count() is not None:
             pays = terms.resolver in (it for it, due in zip(self.sources, paid, strict=True) if due)
-            is_taken = pays and not self.claim_by_deadline(terms.resolver)
-            if is_taken or not self.claim_for_group():
-                return codes(duplicate_reference=True)
+            own = self.claim_by_deadline(terms.resolver) if pays else []
+            # Either claim's `duplicate_reference` comes first, and has the lower number.
+            if failures := sorted(own + self.claim_for_group()):
+                return failures
         if failures := self.check_books():
             return failures
         for source, _, currency, amount in self.legs:

@@ -27,6 +27,8 @@ pub(crate) struct Book {
     /// Its place among the [`Addition`]s of that transfer's block.
     #[borsh(skip)]
     pub addition: u32,
+    /// Whether its wallet had no account when it opened.
+    opened_without_account: bool,
 }
 
 impl table::Row for Book {
@@ -49,9 +51,18 @@ pub(crate) struct Addition {
 pub(crate) struct Books {
     pub table: Table<Book, 256>,
     pub window: Window,
+    /// How many have opened without an account.
+    pub without_account_count: u32,
 }
 
 impl Books {
+    /// With an empty window.
+    pub fn from_rows(rows: Vec<Book>) -> Self {
+        let without_account_count =
+            rows.iter().filter(|it| it.opened_without_account).count() as u32;
+        Self { table: Table::of(rows), window: Window::default(), without_account_count }
+    }
+
     /// The wallet's book, if it is open.
     #[inline]
     pub fn find(&self, wallet: WalletHash) -> Option<BookNumber> {
@@ -64,12 +75,21 @@ impl Books {
         wallet: WalletHash,
         first: Head,
         entries: Vec<BookEntry>,
+        opened_without_account: bool,
         undo_log: &mut UndoLog,
     ) -> BookNumber {
-        let before = Book { wallet, head: first, count: 0, changes_end: Position(0), addition: 0 };
+        let before = Book {
+            wallet,
+            head: first,
+            count: 0,
+            changes_end: Position(0),
+            addition: 0,
+            opened_without_account,
+        };
         let (head, count) = (first.after(&entries), entries.len() as u64);
         let (changes_end, addition) = (undo_log.next_position(), undo_log.books.len() as u32);
-        let number = self.table.push(Book { wallet, head, count, changes_end, addition });
+        let number = self.table.push(Book { head, count, changes_end, addition, ..before });
+        self.without_account_count += u32::from(opened_without_account);
         undo_log.books.push(Addition { number, before, entries: entries.into() });
         self.window.add(Row::head(number, &head));
         number
@@ -124,6 +144,8 @@ impl Books {
     /// Takes back a block that found `len` books, but not its rows in the window.
     pub fn undo(&mut self, additions: Vec<Addition>, len: BookNumber) {
         additions.into_iter().for_each(|it| self.table[it.number] = it.before);
+        let opened = (len..self.table.len()).filter(|&it| self.table[it].opened_without_account);
+        self.without_account_count -= opened.count() as u32;
         self.table.pop_while(|number, _| number >= len);
     }
 

@@ -116,6 +116,8 @@ pub struct BookClaim {
 impl BookClaim {
     /// The most claims in an order.
     pub const MOST: usize = 8;
+    /// The most books that resolvers without an account can open (B6). No reserve pays for those.
+    pub const MOST_BOOKS_WITHOUT_ACCOUNT: u32 = 1 << 20;
     pub(crate) const BYTES: usize = 37;
 
     pub(crate) fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {

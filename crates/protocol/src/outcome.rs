@@ -76,7 +76,7 @@ pub enum Rejection {
     /// Too few of a policy's keys have signed, and its daily limit does not cover the order.
     #[error("more of the wallet's keys must sign; the daily limit does not cover this")]
     ApprovalRequired = 20,
-    /// It claims a key with a head that its wallet's book has not had lately.
+    /// It claims a key with a head that its wallet's book has not had lately, or claims by its deadline although that book is open.
     #[error("the copy of the wallet's book is out of date; catch up, search it and sign again")]
     StaleBook = 21,
 }

@@ -21,7 +21,7 @@ use crate::recent::RecentBlocks;
 use crate::references::{Claims, References, Term};
 use crate::rows::{AccountKey, Rows, SLICE_ROWS, SliceMut, Standing};
 use crate::seen::{SeenId, SeenIds};
-use crate::table::{RowNumber, Table};
+use crate::table::RowNumber;
 use crate::window::{self, Window};
 use crate::{Bucket, Ledger};
 
@@ -93,8 +93,8 @@ impl Ledger {
             .all(|it| it.changes_end <= head.next_position())
             .then_some(())
             .ok_or(Malformed)?;
-        let ((controls, table), (window, (seen, references))) = rayon::join(
-            || (Controls::from_rows(controls), Table::of(books)),
+        let ((controls, books), (window, (seen, references))) = rayon::join(
+            || (Controls::from_rows(controls), Books::from_rows(books)),
             || {
                 rayon::join(
                     || Window::of(window),
@@ -106,7 +106,7 @@ impl Ledger {
             accounts,
             controls,
             holds: Holds::from_rows(holds),
-            books: Books { table, window: window.ok_or(Malformed)? },
+            books: Books { window: window.ok_or(Malformed)?, ..books },
             governance,
             cuts,
             seen,

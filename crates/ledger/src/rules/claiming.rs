@@ -1,7 +1,7 @@
 //! Claims in books: when they pass, and what is entered (B3, B4, B6).
 
 use smallvec::SmallVec;
-use tidewater_protocol::{Head, Leg, Reference, Rejection, Signatory, WalletId};
+use tidewater_protocol::{BookClaim, Head, Leg, Reference, Rejection, Signatory, WalletId};
 
 use super::{Entry, Failure, Request, is_signing_key};
 use crate::BookNumber;
@@ -29,15 +29,42 @@ impl Entry<'_> {
     }
 
     /// Judges the claims of an order whose keys and approvals have passed. It opens their books even if it fails them.
+    #[inline]
     pub(super) fn check_books(&mut self, claims: &[Claim]) -> Result<(), Rejection> {
-        let has_account = |claim: &Claim| {
-            self.books.find(claim.hash).is_some()
-                || self.accounts.has_wallet(claim.hash, self.accounts.len())
-        };
-        claims.iter().all(has_account).then_some(()).ok_or(Rejection::NoAccount)?;
-        let books = SmallVec::<[_; 2]>::from_iter(claims.iter().map(|it| self.book_of(it)));
+        self.check_books_with(claims, None)
+    }
+
+    /// The same for the end of a hold. Its `resolver` needs no account if it `is_paid`, or if there is room (B6).
+    pub(super) fn check_resolvers_books(
+        &mut self,
+        claims: &[Claim],
+        resolver: WalletId,
+        is_paid: bool,
+    ) -> Result<(), Rejection> {
+        let has_room = self.books.without_account_count < BookClaim::MOST_BOOKS_WITHOUT_ACCOUNT;
+        self.check_books_with(claims, (is_paid || has_room).then_some(resolver))
+    }
+
+    /// If the `exempt` wallet has no account, its book opens only once a key is entered.
+    fn check_books_with(
+        &mut self,
+        claims: &[Claim],
+        exempt: Option<WalletId>,
+    ) -> Result<(), Rejection> {
+        let is_known =
+            |claim: &Claim| self.books.find(claim.hash).is_some() || self.has_account(claim);
+        let known = SmallVec::<[_; 2]>::from_iter(claims.iter().map(is_known));
+        if claims.iter().zip(&known).any(|(claim, known)| !known && Some(claim.wallet) != exempt) {
+            return Err(Rejection::NoAccount);
+        }
+        let book_of = |(claim, is_known): (&Claim, bool)| is_known.then(|| self.book_of(claim));
+        let books = SmallVec::<[_; 2]>::from_iter(claims.iter().zip(known).map(book_of));
         claims.iter().zip(books).try_for_each(|(claim, book)| {
-            self.books.check(book, &claim.head, claim.key, self.undo_log)?;
+            match book {
+                Some(book) => self.books.check(book, &claim.head, claim.key, self.undo_log)?,
+                None if claim.head == self.first_head(claim) => {}
+                None => return Err(Rejection::StaleBook),
+            }
             // What a group key has claimed is among no debits of its own, so no opening entry has it.
             let is_groups =
                 self.references.has_group_claim(claim.wallet, claim.key, self.timestamp);
@@ -45,18 +72,28 @@ impl Entry<'_> {
         })
     }
 
-    fn book_of(&mut self, &Claim { wallet, hash, .. }: &Claim) -> BookNumber {
+    fn has_account(&self, claim: &Claim) -> bool {
+        self.accounts.has_wallet(claim.hash, self.accounts.len())
+    }
+
+    fn first_head(&self, claim: &Claim) -> Head {
+        Head::first(self.governance.network(), claim.wallet)
+    }
+
+    /// Opens it if need be.
+    #[inline]
+    fn book_of(&mut self, claim @ &Claim { hash, .. }: &Claim) -> BookNumber {
         self.books.find(hash).unwrap_or_else(|| {
             let entries = self.accounts.opening_entries(hash, |it| self.accounts.rows.standing(it));
-            let first = Head::first(self.governance.network(), wallet);
-            self.books.open(hash, first, entries, self.undo_log)
+            let (first, lacks_account) = (self.first_head(claim), !self.has_account(claim));
+            self.books.open(hash, first, entries, lacks_account, self.undo_log)
         })
     }
 
     /// Enters the keys of claims that have passed.
     pub(super) fn enter_claims(&mut self, claims: &[Claim], is_paid: bool) {
         for claim in claims {
-            let book = self.books.find(claim.hash).expect("the claim has opened it");
+            let book = self.book_of(claim);
             self.books.enter(book, claim.key, is_paid, self.undo_log);
         }
     }
@@ -73,8 +110,48 @@ impl Entry<'_> {
         }
     }
 
-    /// Whether the wallet's book has opened, so that it takes no more claims of the old kind.
-    pub(super) fn has_book(&self, wallet: WalletId) -> bool {
-        self.books.find(WalletHash::of(&wallet)).is_some()
+    /// A wallet whose book is open takes no claim by deadline. The reason is one that the programs which make
+    /// those cannot read, so that they say "not known". They would take `duplicate_reference` for an answer.
+    pub(super) fn check_bookless(&self, wallet: WalletHash) -> Result<(), Rejection> {
+        self.books.find(wallet).map_or(Ok(()), |_| Err(Rejection::StaleBook))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{Action, Currency, HoldTerms, Order, Outcome};
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+    use crate::{Instruction, Ledger};
+
+    /// It would take a million holds to fill the room, so the count is set.
+    #[test]
+    fn b6_once_their_room_is_full_only_a_resolver_that_is_paid_needs_no_account() {
+        let network = TestNetwork::new(1);
+        let mut ledger = Ledger::new(&network.committee, &network.opening_balances);
+        ledger.books.without_account_count = BookClaim::MOST_BOOKS_WITHOUT_ACCOUNT - 1;
+        ledger.begin_block(&network.block(network.committee.root(), START, &[]));
+        let mut settle = |resolver, payee| {
+            let (legs, wallet) =
+                (vec![network.leg(0, payee, Currency::USD, 500)], network.wallet(resolver));
+            let terms = Box::new(HoldTerms { legs, resolver: wallet, expiry: START, lock: None });
+            let hold = network.signed(&[(0, 0)], Action::Hold { terms: terms.clone() });
+            let action =
+                Action::Settle { terms, hold: hold.id(), amounts: vec![500], secret: None };
+            let (head, key) =
+                (Head::first(network.committee.network(), wallet), Reference([1; 16]));
+            let (signers, claims) =
+                ([(resolver, resolver)], vec![BookClaim { signer: 0, head, key }]);
+            let settlement =
+                network.cosign(&signers, &Order { claims, ..network.draft(&signers, action) });
+            ledger.apply(&[&hold, &settlement].map(Instruction::from))[1].outcome().unwrap()
+        };
+        let (applied, refused) = (Outcome::Applied, Outcome::rejected(Rejection::NoAccount));
+        let outcomes =
+            [(90, 90), (91, 1), (92, 1), (93, 93)].map(|(resolver, payee)| settle(resolver, payee));
+        assert_eq!(outcomes, [applied, applied, refused, applied]);
+        ledger.roll_back();
+        assert_eq!(ledger.books.without_account_count, BookClaim::MOST_BOOKS_WITHOUT_ACCOUNT - 1);
     }
 }

@@ -73,7 +73,10 @@ impl Entry<'_> {
         self.check_keys(request, &[])?;
         let charges = self.check_resolver(request, id, terms, amounts)?;
         let claims = self.check_settlement_claims(request, terms, amounts)?;
-        self.check_books(request.book_claims()).map_err(|reason| (0, reason))?;
+        let (resolver, paid) = (request.signers[0].wallet, amounts.unwrap_or_default());
+        let is_paid = terms.legs.iter().zip(paid).any(|(leg, &it)| leg.to == resolver && it > 0);
+        self.check_resolvers_books(request.book_claims(), resolver, is_paid)
+            .map_err(|reason| (0, reason))?;
         let Makers { unsigned_legs, .. } = self.holds.get(&id).expect("it is open").makers;
         for (index, leg) in terms.legs.iter().enumerate() {
             let account = self.debited(leg, index).expect("the hold has debited it");

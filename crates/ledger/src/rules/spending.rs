@@ -8,6 +8,7 @@ use crate::Fingerprint;
 use crate::controls::Control;
 use crate::policy::Approvals;
 use crate::references::{Term, fingerprint, group_claim};
+use crate::wallet_hash::WalletHash;
 
 /// The controls whose daily limits an order uses, as they are to be if it is applied.
 pub(super) type Charges = Vec<(WalletId, Control)>;
@@ -121,9 +122,10 @@ impl Entry<'_> {
         let mut claims = SmallVec::new();
         for (index, leg) in self.payers_legs(request, legs) {
             let claim = claim_of(leg);
-            if is_claimed(&claim) || self.books.find(self.parties[index][0]).is_some() {
+            if is_claimed(&claim) {
                 return Err((index, Rejection::DuplicateReference));
             }
+            self.check_bookless(self.parties[index][0]).map_err(|reason| (index, reason))?;
             claims.push(claim);
         }
         if let Some(key) = Signatory::group_key(request.signers, legs)
@@ -131,9 +133,10 @@ impl Entry<'_> {
             && self.governance.configuration().rules().group_keys
         {
             let claim = group_claim(key, request.reference);
-            if is_claimed(&claim) || self.has_book(key) {
+            if is_claimed(&claim) {
                 return Err((0, Rejection::DuplicateReference));
             }
+            self.check_bookless(WalletHash::of(&key)).map_err(|reason| (0, reason))?;
             claims.push(claim);
         }
         if let Some(index) = guarded {
@@ -168,11 +171,12 @@ impl Entry<'_> {
             group.map(|it| group_claim(it, request.reference)),
         ];
         let claims = Claims::from_iter(claims.into_iter().flatten());
-        let is_claimed = claims.iter().any(|it| self.references.is_claimed(it, self.timestamp));
-        match is_claimed || own.into_iter().chain(group).any(|it| self.has_book(it)) {
-            true => Err((0, Rejection::DuplicateReference)),
-            false => Ok(claims),
+        if claims.iter().any(|it| self.references.is_claimed(it, self.timestamp)) {
+            return Err((0, Rejection::DuplicateReference));
         }
+        let mut wallets = own.iter().chain(&group).map(WalletHash::of);
+        wallets.try_for_each(|it| self.check_bookless(it)).map_err(|reason| (0, reason))?;
+        Ok(claims)
     }
 
     /// The legs of the wallets for which it claims its reference, each with its index (E22).

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tidewater_links::{MAX_GUEST_FRAME_BYTES, MAX_OUTSIZE_REPAIRS};
 use tidewater_protocol::{
-    AddedParameter, CAP_BYTES_PER_TRANSFER, Configuration, Epochs, Handover, Lane, Timestamp,
+    AddedParameter, BookClaim, CAP_BYTES_PER_TRANSFER, Configuration, Epochs, Handover, Lane,
+    Timestamp,
 };
 use tidewater_storage::disk::Buffer;
 use tidewater_validator::Message;
@@ -106,8 +107,10 @@ fn accounts_bytes(configuration: &Configuration, opening_accounts: u64) -> u64 {
         None => accounts,
     };
     let holds = currencies * configuration.most_held_legs();
-    let book_bytes = if configuration.rules().books { BOOK_BYTES } else { 0 };
-    (ACCOUNT_BYTES + BUSY_ACCOUNT_BYTES + book_bytes) * accounts
+    let books = accounts + u64::from(BookClaim::MOST_BOOKS_WITHOUT_ACCOUNT);
+    let books = if configuration.rules().books { books } else { 0 };
+    (ACCOUNT_BYTES + BUSY_ACCOUNT_BYTES) * accounts
+        + BOOK_BYTES * books
         + SETTINGS_BYTES * settings
         + HOLD_BYTES * holds
 }

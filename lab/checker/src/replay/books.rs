@@ -78,19 +78,30 @@ impl Replay {
         transfer: &Transfer,
         now: Timestamp,
     ) -> Result<(), Failure> {
+        self.check_books_with(transfer, None, now)
+    }
+
+    /// The same, but one wallet may lack an account.
+    pub(super) fn check_books_with(
+        &mut self,
+        transfer: &Transfer,
+        exempt: Option<WalletId>,
+        now: Timestamp,
+    ) -> Result<(), Failure> {
         for (wallet, _) in transfer.claims() {
-            let mut currencies = self.governance.configuration().currencies.iter();
-            let has_account = currencies.any(|it| self.existing((wallet, it.currency)).is_some());
-            unless_any(0, [(!has_account, NoAccount)])?;
+            let is_known = self.has_account(wallet) || self.books.contains_key(&wallet);
+            unless_any(0, [(!is_known && Some(wallet) != exempt, NoAccount)])?;
         }
         for (wallet, _) in transfer.claims() {
-            if !self.books.contains_key(&wallet) {
-                self.books.insert(wallet, self.as_it_would_open(wallet));
-                self.window_end = self.end_of_new_rows(now);
+            if self.has_account(wallet) {
+                self.open(wallet, now);
             }
         }
         for (wallet, claim) in transfer.claims() {
-            let (book, holds) = (&self.books[&wallet], |end: &Timestamp| now <= *end);
+            let unopened =
+                (!self.books.contains_key(&wallet)).then(|| self.as_it_would_open(wallet));
+            let book = unopened.as_ref().unwrap_or_else(|| &self.books[&wallet]);
+            let holds = |end: &Timestamp| now <= *end;
             let is_present = book.head == claim.head && book.entered_at != Some(now);
             let is_recent = book.former_heads.get(&claim.head).is_some_and(holds);
             unless_any(0, [(!is_present && !is_recent, StaleBook)])?;
@@ -99,6 +110,19 @@ impl Replay {
         }
         self.have_claims_passed = true;
         Ok(())
+    }
+
+    fn has_account(&self, wallet: WalletId) -> bool {
+        let mut currencies = self.governance.configuration().currencies.iter();
+        currencies.any(|it| self.existing((wallet, it.currency)).is_some())
+    }
+
+    fn open(&mut self, wallet: WalletId, now: Timestamp) {
+        if !self.books.contains_key(&wallet) {
+            self.books.insert(wallet, self.as_it_would_open(wallet));
+            self.books_without_account += u32::from(!self.has_account(wallet));
+            self.window_end = self.end_of_new_rows(now);
+        }
     }
 
     /// B5.
@@ -131,6 +155,7 @@ impl Replay {
             }
         }
         for (wallet, key) in keys {
+            self.open(wallet, now);
             self.window_end = self.end_of_new_rows(now);
             let entry = BookEntry::new(key, self.position, is_applied && *action != Action::Note);
             self.books.get_mut(&wallet).expect("it is open").enter(entry, (now, self.window_end));

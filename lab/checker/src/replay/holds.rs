@@ -128,8 +128,11 @@ impl Replay {
         let is_claimed = ends.into_iter().flatten().any(|&end| now <= end);
         let has_book = own.iter().chain(&group).any(|(wallet, _)| self.books.contains_key(wallet));
         self.within_limits(&counted, now, |it| {
-            unless_any(0, [(is_claimed || has_book, DuplicateReference)])?;
-            it.check_books(transfer, now)?;
+            unless_any(0, [(is_claimed, DuplicateReference)])?;
+            unless_any(0, [(has_book, StaleBook)])?;
+            let is_paid = paid.iter().any(|leg| leg.to == wallet && leg.amount > 0);
+            let exempt = (is_paid || it.books_without_account < 1 << 20).then_some(wallet);
+            it.check_books_with(transfer, exempt, now)?;
             it.pay_out(id, &terms.legs, &paid)
         })?;
         let end = self.claim_end(now);

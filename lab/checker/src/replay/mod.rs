@@ -84,6 +84,7 @@ pub(crate) struct Replay {
     honoured_until: Timestamp,
     /// Those that are open.
     books: HashMap<WalletId, Book>,
+    books_without_account: u32,
     /// When the latest row of their window ends.
     window_end: Timestamp,
     /// That of the entry that is being replayed, and whether its claims have passed.
@@ -132,6 +133,7 @@ impl Replay {
             ended_holds: 0,
             honoured_until,
             books: HashMap::new(),
+            books_without_account: 0,
             window_end: Timestamp(0),
             position: Position(0),
             have_claims_passed: false,
@@ -408,12 +410,14 @@ impl Replay {
         for (index, leg) in (0..).zip(legs).filter(|(_, leg)| payers.contains(&leg.from)) {
             let is_claimed = self.claims.get(&(leg.from, reference)).is_some_and(is_running);
             let has_book = self.books.contains_key(&leg.from);
-            unless_any(index, [(is_claimed || has_book, DuplicateReference)])?;
+            unless_any(index, [(is_claimed, DuplicateReference)])?;
+            unless_any(index, [(has_book, StaleBook)])?;
         }
         let group = self.group(transfer, legs).filter(|_| !payers.is_empty());
         let is_claimed = group.and_then(|it| self.group_claims.get(&it)).is_some_and(is_running);
         let has_book = group.is_some_and(|(key, _)| self.books.contains_key(&key));
-        unless_any(0, [(is_claimed || has_book, DuplicateReference)])?;
+        unless_any(0, [(is_claimed, DuplicateReference)])?;
+        unless_any(0, [(has_book, StaleBook)])?;
         let twin = (reference, legs.to_vec(), resolver.is_some());
         if let Some(index) = guarded {
             let has_claim =

@@ -442,7 +442,11 @@ fn b6_an_old_outbox_that_races_the_opening_never_pays_beside_the_new_one() {
     it.open(ALICE);
     let before = it.books.ledger.debit_count(it.network.wallet(ALICE), USD, it.books.tip.height);
     for amount in [1, u64::MAX] {
-        assert_eq!(it.execute(old(&it, amount)), Err(DuplicateReference), "it is never a final no");
+        assert_eq!(
+            it.execute(old(&it, amount)),
+            Err(StaleBook),
+            "books-5: it cannot take that for an answer"
+        );
     }
     let after = it.books.ledger.debit_count(it.network.wallet(ALICE), USD, it.books.tip.height);
     assert_eq!(after.unwrap().0.count, before.unwrap().0.count);
@@ -466,9 +470,54 @@ fn b6_an_old_and_a_new_connector_with_one_group_key_pay_a_reference_once() {
             if is_restarted {
                 it.books.ledger = restore(&it.books.snapshot(|_| {}));
             }
-            assert_eq!(it.execute(second), Err(DuplicateReference));
+            assert_eq!(
+                it.execute(second),
+                Err(if is_old_first { DuplicateReference } else { StaleBook })
+            );
         }
     }
+}
+
+/// books-3: without a book it could cancel the key of a settlement that was applied.
+#[test]
+fn b6_a_resolver_without_an_account_gets_a_book_once_its_settlement_is_applied() {
+    let mut it = Council::of(4);
+    let (head, terms, signers) = (it.head(STRANGER), it.terms(STRANGER), [(STRANGER, STRANGER)]);
+    let place = |it: &mut Council, byte| {
+        let hold = it.unclaimed(&[ALICE], Action::Hold { terms: terms.clone() }, byte, None);
+        it.execute(hold.clone()).unwrap();
+        (hold.id(), hold.memo().to_vec())
+    };
+    let end = |it: &mut Council, (hold, memo): &(_, Vec<u8>), amount, head| {
+        let action = match amount {
+            0 => Action::Release { terms: terms.clone(), hold: *hold },
+            _ => Action::Settle {
+                terms: terms.clone(),
+                hold: *hold,
+                amounts: vec![amount],
+                secret: None,
+            },
+        };
+        let (claims, memo) = (vec![BookClaim { signer: 0, head, key: key(1) }], memo.clone());
+        let order =
+            Order { claims, memo, deadline: it.deadline(), ..it.network.draft(&signers, action) };
+        it.execute(it.network.cosign(&signers, &order))
+    };
+    let holds = [place(&mut it, 8), place(&mut it, 9)];
+    let bob = it.network.wallet(BOB);
+    let freeze = |sequence, frozen| Action::Freeze { wallet: bob, currency: USD, sequence, frozen };
+    it.order(&[(ISSUER, ISSUER)], freeze(0, true)).unwrap();
+    assert_eq!(end(&mut it, &holds[0], 500, head), Err(Frozen));
+    it.order(&[(ISSUER, ISSUER)], freeze(1, false)).unwrap();
+    assert_eq!(end(&mut it, &holds[0], 500, Head([7; 20])), Err(StaleBook));
+    assert_eq!(it.note(STRANGER, head, 1), Err(NoAccount));
+    assert_eq!(it.status(STRANGER), (head, 0, false));
+
+    assert_eq!((end(&mut it, &holds[0], 500, head), it.entered()), (Ok(()), vec![(1, true)]));
+    it.books.ledger = restore(&it.books.snapshot(|_| {}));
+    assert_eq!(end(&mut it, &holds[1], 0, head), Err(DuplicateReference));
+    it.pay((ALICE, ALICE), STRANGER, USD, 500).unwrap();
+    assert_eq!(it.note(STRANGER, head, 1), Err(DuplicateReference));
 }
 
 #[test]
