@@ -8,6 +8,12 @@
 Every order claims its key in one group wallet's book, which replaces group keys, markers, links and the 45 s wait. A connector with one wallet takes that one, and its database remembers the choice.
 We did not let a connector with several pick the first: two copies with different lists would pick differently, and pay a key twice. It refuses to start instead, as does one that lacks the wallet which its database names.
 
+A tester then found two faults.
+
+- **A cancellation claimed only in the group wallet's book,** so `send` from the paying wallet still paid the key. It now names that wallet, and claims as its payment would.
+- **A key that another wallet had just paid outside the group was paid again, and the repeat then got 409,** since the older payment ranked first. What the group has paid now stays the answer.
+  The second payment remains, and the manual says so. To catch up on every book for each call would cost 7 s with 2,000 wallets, and would not stop the other order of the two: only a claim can.
+
 ## Carrying a database over
 
 The tables `orders` and `other_debits` stay as they are, and are read in pages before the first payment. The outbox makes a note for each key that the group wallet's book lacks. A mark in its folder spares the next start.

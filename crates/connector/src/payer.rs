@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use tidewater_client::{Book, Client, Outbox, OutboxError, Scope, SignError, Signer, hold_life};
+use tidewater_client::{
+    Book, Client, Outbox, OutboxError, Scope, SignError, Signer, Used, hold_life,
+};
 use tidewater_protocol::{Action, Order, Reference, Signatory, Transfer, WalletId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -173,12 +175,18 @@ impl Payer {
         }
     }
 
-    /// The wallet in whose name a key is looked up or cancelled. In a group, that makes no difference.
+    /// The wallet in whose name a key is looked up. In a group, all books are searched whichever it is.
     pub(crate) fn keeper(&self, named: Option<WalletId>) -> Result<WalletId, String> {
         match (&self.group, named) {
             (Some((wallet, _)), None) => Ok(*wallet),
-            _ => self.wallet(named),
+            _ => self.canceller(named),
         }
+    }
+
+    /// The wallet that was to pay, whose other programs a note must stop too. One without an account can
+    /// make none, so it may be the group wallet.
+    pub(crate) fn canceller(&self, named: Option<WalletId>) -> Result<WalletId, String> {
+        named.filter(|&it| self.signs_for(it)).map_or_else(|| self.wallet(named), Ok)
     }
 
     fn keys(&self, wallet: WalletId) -> Option<&Arc<Keys>> {
@@ -273,10 +281,16 @@ impl Payer {
             }
         }
         let now = Instant::now();
-        let holders = self.group_books.iter().filter(|it| !it.1.lacks(reference, now));
+        let mut holders = Vec::from_iter(
+            self.group_books.iter().filter(|it| !it.1.lacks(reference, now)).map(|it| it.0),
+        );
+        if holders.iter().any(|&it| it != wallet) && self.paid_in_group(reference).await?.is_some()
+        {
+            holders.clear();
+        }
         let group =
             self.group.as_ref().map(|it| Signatory { wallet: it.0, key: it.1.quickest().id() });
-        let scope = Scope { searched: holders.map(|it| it.0).collect(), group };
+        let scope = Scope { searched: holders, group };
         let payment = self.pay(wallet, &order, &scope, unsigned).await?;
         // A "no" must hold for the other wallets too, as of now.
         if !payment.has_paid
@@ -288,6 +302,12 @@ impl Payer {
             return Ok(Payment::told(&used, &order));
         }
         Ok(payment)
+    }
+
+    /// What was paid under the group wallet stays its key's answer, whatever a wallet has paid outside.
+    async fn paid_in_group(&self, reference: Reference) -> Result<Option<Used>, OutboxError> {
+        let Some((group, _)) = self.group else { return Ok(None) };
+        Ok(Box::pin(self.outbox.find(&[group], reference)).await?.filter(Used::is_paid))
     }
 
     /// Why the newest known epoch cannot take the order.
@@ -350,7 +370,10 @@ impl Payer {
         reference: Reference,
     ) -> Result<Option<Payment>, Failure> {
         self.await_carry_over().await?;
-        let used = self.outbox.find(&self.books(wallet), reference).await?;
+        let used = match self.paid_in_group(reference).await? {
+            None => self.outbox.find(&self.books(wallet), reference).await?,
+            paid => paid,
+        };
         Ok(used.as_ref().map(Payment::found))
     }
 

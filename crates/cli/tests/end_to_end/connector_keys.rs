@@ -164,6 +164,19 @@ fn also_if_that_wallet_is_added_to_another_copy_later() {
 }
 
 #[test]
+fn a_payment_outside_the_group_changes_no_answer_of_the_group() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [one, other] = &wallets(&folder);
+    pay_unclaimed(&folder, other, "KEY");
+    let paid = start(&folder, &[one], GROUP).order("payments", "KEY", payment(&folder, one));
+    let both = start(&folder, &[one, other], GROUP);
+    assert_eq!(both.order("payments", "KEY", payment(&folder, one)), paid);
+    assert_eq!(both.call("payments?reference=KEY", None), paid);
+    assert_eq!(paid.1["status"], "applied");
+}
+
+#[test]
 fn also_by_a_copy_whose_only_wallet_had_no_account_then() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);

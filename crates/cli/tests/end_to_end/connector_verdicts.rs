@@ -107,7 +107,10 @@ fn a_cancellation_tells_whichever_came_first() {
     let _localnet = folder.localnet(1);
     let options = format!("--key {ALICE} --key {BOB} --group-key localnet/wallets/carol.key");
     let [one, other] = ["one", "other"].map(|it| Connector::named(&folder, it, &options));
-    let cancel = |copy: &Connector, key| copy.order("payments/cancel", key, json!({}));
+    let cancel = |copy: &Connector, key| {
+        copy.order("payments/cancel", key, json!({ "from": folder.wallet(ALICE).id() }))
+    };
+    assert_eq!(one.order("payments/cancel", "UNPAID", json!({})).0, 422);
     let paid = one.order("payments", "PAID", payment(&folder, ALICE));
     assert_eq!((cancel(&other, "PAID"), &paid.1["status"]), (paid.clone(), &json!("applied")));
     let cancelled = cancel(&one, "UNPAID");
@@ -116,6 +119,12 @@ fn a_cancellation_tells_whichever_came_first() {
     assert_eq!(other.call("payments?reference=UNPAID", None), cancelled);
     for from in [ALICE, BOB] {
         assert_eq!(other.order("payments", "UNPAID", payment(&folder, from)).0, 409);
+    }
+    let only = Connector::named(&folder, "only", &format!("--key {ALICE} --group-key {BOB}"));
+    assert_eq!(only.order("payments/cancel", "ONLY", json!({})).1["status"], "cancelled");
+    for key in ["UNPAID", "ONLY"] {
+        let send = format!("send --from {ALICE} --to {BOB} --amount 1 --reference {key}");
+        folder.run(&send).assert_fails_with("was cancelled");
     }
 }
 

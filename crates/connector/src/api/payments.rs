@@ -204,7 +204,7 @@ async fn find_payment(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Cancellation {
-    /// The wallet that was to pay. Only a connector with `--keys-per-wallet` needs this.
+    /// The wallet that was to pay. You may leave it out if the connector has only one.
     #[schema(value_type = Option<String>, nullable = false)]
     from: Option<WalletId>,
 }
@@ -222,7 +222,8 @@ async fn cancel(
     headers: HeaderMap,
     body: Result<Json<Cancellation>, JsonRejection>,
 ) -> Result<Json<Payment>, Problem> {
-    let (key, wallet) = (Key::of(&headers)?, payer.keeper(body?.from).map_err(Problem::invalid)?);
+    let (key, wallet) =
+        (Key::of(&headers)?, payer.canceller(body?.from).map_err(Problem::invalid)?);
     let note = key.instruction(wallet, Action::Note, CANCELLED.into());
     let (reference, noted) = (note.reference, payer.start(note).await.await);
     answer(payer.find(wallet, reference).await?.unwrap_or(noted))
