@@ -510,6 +510,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [load-3: a validator that could not write its votes said `ready`](load-3-votes-that-cannot-be-written.md)
 - [load-4: after 25 s of lost large packets, a validator's batch lanes stayed dead](load-4-lanes-stay-dead-after-packet-loss.md)
 - [load-5: a large submission's refusal was lost in a reset](load-5-refusal-lost-in-a-reset.md)
+- [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md)
 - [loss-1: the awaited member answers without its archive, so archived payments are undone](loss-1-a-member-answers-without-its-archive.md)
 - [loss-2: the furthest member died during the roll call, and `--without` did not help](loss-2-the-furthest-member-dies.md)
 - [loss-3: a wipe forgets who is left out](loss-3-a-wipe-forgets-who-is-left-out.md)
@@ -671,7 +672,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [stalls-2: a validator stayed whole while its check of history hung](stalls-2-whole-while-repair-hangs.md)
 - [stalls-3: a validator was whole before its archive's spoiled chunk was replaced](stalls-3-whole-before-the-archive-is-mended.md)
 - [stalls-4: a validator restarted itself into a replay that could not begin](stalls-4-a-restart-without-opening-balances.md)
-- [stalls-5: payments wait for a replay (a part is open)](stalls-5-a-replay-from-pieces.md)
+- [stalls-5: payments wait for a replay](stalls-5-a-replay-from-pieces.md)
 - [stalls-6: a damaged spare copy held up the archive for good](stalls-6-a-spare-copy-holds-up-the-archive.md)
 - [starts-1: a rebuild whose archive failed its reads never looked again](starts-1-a-rebuild-never-looks-again.md)
 - [starts-2: a member whose cutter hung was counted in a turn](starts-2-a-hung-cutter-counts-in-a-turn.md)
@@ -704,6 +705,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [twice-3: Python and Java did not sync the name of the handovers' file](twice-3-handovers-that-a-power-cut-takes.md)
 - [twice-4: `verify --received` passed a proof that a loss had undone](twice-4-a-proof-that-a-loss-has-undone.md)
 - [twice-4: after an old backup, a running connector paid nothing](twice-4-an-old-backup-stops-payments.md)
+- [undone-1: below version 6, a member without a record of the loss gave void receipts](undone-1-an-undone-archive-below-version-6.md)
 - [unloss-1: a backup that held undone blocks started](unloss-1-a-backup-with-undone-blocks.md)
 - [unloss-2: a signer's damaged record passed for no loss](unloss-2-a-damaged-record-at-the-signer.md)
 - [unloss-3: the member that held the blocks did not vote for their new proof](unloss-3-the-holder-does-not-vote.md)
@@ -713,6 +715,10 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [verdict-3: coded reads waited 8 s for members that had died](verdict-3-coded-reads-wait-for-the-dead.md)
 - [keeper-2: a lost mark brought an old loss back](keeper-2-a-lost-mark-revives-an-old-loss.md)
 - [keeper-1: a backup with a seal but not its chunk could not be restored](keeper-1-a-seal-without-its-chunk.md)
+- [wild-2: a validator's commands took files for their own by name](wild-2-files-taken-by-their-names.md)
+- [strain-1: restored folders never took up archives that were ahead only in their votes](strain-1-an-archive-ahead-only-in-votes.md)
+- [strain-2: the clean stop of a restored validator hid its last votes](strain-2-a-stop-hides-a-better-ending.md)
+- [strain-3: a late archive was never taken up, once a lagging peer had let its validator vote](strain-3-a-late-archive-after-a-vote.md)
 - [tally-1: a restored data folder ignored its own archive](tally-1-a-restored-folder-ignores-its-archive.md)
 - [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
 - [vetoes-2: the connector's migration was quadratic on PostgreSQL](vetoes-2-a-quadratic-migration.md)

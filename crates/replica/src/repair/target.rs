@@ -24,7 +24,6 @@ use crate::shared::{Shared, unless_fatal};
 /// A join that has come no closer to its end for this long is reported.
 const LONGEST_SETBACK: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
 pub(super) struct Target {
     /// The checkpoints whose files have been put in doubt, and those files.
     heights: Vec<Height>,
@@ -37,6 +36,11 @@ pub(super) struct Target {
 }
 
 impl Target {
+    pub fn new(shared: &Shared) -> Self {
+        let (heights, raised, progress, closest) = Default::default();
+        Self { heights, raised, progress, lookout: Lookout::new(shared), closest }
+    }
+
     /// Says whether peers are having their chance. Nothing may wait for the archive meanwhile.
     pub fn step(&mut self, shared: &Shared, now: Duration) -> Result<bool, Error> {
         let progress = (shared.executed_height(), self.fetch(shared)?);
@@ -47,10 +51,14 @@ impl Target {
         let awaited = Some(*shared.left_to_peers.lock()).filter(|it| progress.0 < *it);
         let stands_still = self.stands_still(now);
         let answers = self.lookout.is_worth_a_start(shared, stands_still, now);
-        if !stands_still {
+        // A look can take long, and peers may have helped meanwhile.
+        if !stands_still || shared.executed_height() != progress.0 {
             return Ok(has_passed_over_archive);
         }
-        if let Some(awaited) = awaited.or(answers.then_some(Height(u64::MAX))) {
+        if let Some(awaited) = awaited.or(answers.then_some(Height(u64::MAX)))
+            && *shared.restart_below.lock() != awaited
+        {
+            tracing::warn!("peers do not help, so this validator starts again with its archive");
             shared.doubts.give_up_on_peers();
             if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
                 *shared.restart_below.lock() = awaited;
