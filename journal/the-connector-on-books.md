@@ -8,11 +8,11 @@
 Every order claims its key in one group wallet's book, which replaces group keys, markers, links and the 45 s wait. A connector with one wallet takes that one, and its database remembers the choice.
 We did not let a connector with several pick the first: two copies with different lists would pick differently, and pay a key twice. It refuses to start instead, as does one that lacks the wallet which its database names.
 
-A tester then found two faults.
+A tester then found two faults, books-2 and books-1.
 
 - **A cancellation claimed only in the group wallet's book,** so `send` from the paying wallet still paid the key. It now names that wallet, and claims as its payment would.
 - **A key that another wallet had just paid outside the group was paid again, and the repeat then got 409,** since the older payment ranked first. What the group has paid now stays the answer.
-  The second payment remains, and the manual says so. To catch up on every book for each call would cost 7 s with 2,000 wallets, and would not stop the other order of the two: only a claim can.
+  The cause was that the other wallets' books get no claim, and were searched in copies up to 10 s old. We first meant only to document that, until the tester showed that 5a038357 answered 409, thanks to its feed. Each call now reads those books anew, and waiting calls share one reading.
 
 ## Carrying a database over
 
@@ -61,11 +61,12 @@ A file of one row took 60 to 72 ms, where it took 186 to 240. One call took 11 t
 
 **Many wallets were the worst gap.** Each payment searches every wallet's book, where the old design had one table for all. One run each, with 10,000 payments and one validator:
 
-| wallets | first version, a second | with `Book::lacks` | 5a038357 |
-|--:|--:|--:|--:|
-| 2 | 16,900 | 20,000 | |
-| 200 | 6,400 | 12,300 | |
-| 2,000 | 540 | 4,200 | 15,900 |
+| wallets | first version, a second | with `Book::lacks` | and read anew for each call | one call then | 5a038357, a second |
+|--:|--:|--:|--:|--:|--:|
+| 2 | 16,900 | 20,000 | 20,800 | 15 ms | |
+| 20 | 13,300 | 18,900 | 16,900 | 60 ms | |
+| 200 | 6,400 | 12,300 | 6,900 | 450 ms | |
+| 2,000 | 540 | 4,200 | 960 | 4,100 ms | 15,900, and 11 ms for one |
 
-The first version went through the outbox's general search for each book. Now a loop without waits picks the books that may have the key, and only a "no" asks them all again. That is still four times slower than before at 2,000 wallets.
-Their first payment takes 8 s, where it took 69 s, and a look-up 7 s, where it took 20 s. One filter over all books would close the rest. Until then, such a bank can split its wallets among connectors, which a group wallet makes safe.
+The first version went through the outbox's general search for each book. A loop without waits now picks the books that may have the key. The fix of books-1 then gave most of that back, since each book is one read. Its column is of a development build.
+**So a connector with hundreds of wallets is far slower than before.** Only its first payment and a look-up gained: 5 s and 4 s, where they took 69 s and 20 s. One call that gives the signed heads of many books would close most of the gap. Until then, such a bank can split its wallets among connectors, which a group wallet makes safe.

@@ -19,6 +19,7 @@ mod group;
 mod halts;
 mod keys;
 mod movement;
+mod other_books;
 mod payee;
 mod payer;
 mod payment;

@@ -7,14 +7,13 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use tidewater_client::{
-    Book, Client, Outbox, OutboxError, Scope, SignError, Signer, Used, hold_life,
-};
+use tidewater_client::{Client, Outbox, OutboxError, Scope, SignError, Signer, Used, hold_life};
 use tidewater_protocol::{Action, Order, Reference, Signatory, Transfer, WalletId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::keys::Keys;
-use crate::{Group, Payment, RETRY_DELAY, Status, Store};
+use crate::other_books::OtherBooks;
+use crate::{Group, Payment, RETRY_DELAY, Store};
 
 /// The most orders under way. At 0.8 s for a receipt, that allows 80,000 a second.
 const MAX_OPEN: usize = 65_536;
@@ -61,8 +60,8 @@ pub struct Payer {
     pub(crate) wallets: BTreeMap<WalletId, Arc<Keys>>,
     /// The keys of the group wallet, which may be one of the others.
     pub(crate) group: Option<(WalletId, Arc<Keys>)>,
-    /// The books of all wallets, if they are a group.
-    group_books: Vec<(WalletId, Book)>,
+    /// The books of the group's other wallets.
+    others: OtherBooks,
     /// How the last attempt to carry over an earlier release's answers has ended.
     carried: watch::Sender<Option<Result<(), String>>>,
     open: Arc<Semaphore>,
@@ -120,15 +119,15 @@ impl Payer {
         }
         let outbox = Outbox::new(client.clone(), &folder);
         let outbox = horizon.into_iter().fold(outbox, Outbox::with_horizon);
-        let members = wallets.keys().filter(|_| group.is_some());
-        let group_books = members.map(|&it| (it, outbox.book(it))).collect();
+        let others = wallets.keys().filter(|&&it| group_wallet.is_some_and(|group| group != it));
+        let others = OtherBooks::new(&outbox, others.copied());
         let payer = Arc::new(Self {
             client,
             outbox,
             folder,
             wallets,
             group,
-            group_books,
+            others,
             carried: watch::Sender::new(earlier.is_none().then_some(Ok(()))),
             open: Semaphore::new(MAX_OPEN).into(),
         });
@@ -211,8 +210,7 @@ impl Payer {
 
     /// The books in which a key of this wallet may be.
     pub(crate) fn books(&self, wallet: WalletId) -> Vec<WalletId> {
-        let others =
-            self.group_books.iter().map(|it| it.0).chain(self.group.as_ref().map(|it| it.0));
+        let others = self.others.wallets().chain(self.group.as_ref().map(|it| it.0));
         let mut all = Vec::from_iter(others.chain([wallet]));
         all.sort_unstable();
         all.dedup();
@@ -225,14 +223,16 @@ impl Payer {
         self: &Arc<Self>,
         instruction: Instruction,
     ) -> impl Future<Output = Payment> + use<> {
-        self.start_with(instruction, None).await
+        self.start_with(instruction, None, Instant::now()).await
     }
 
-    /// A hold's life counts from when its order is dated, so no wait shortens it.
+    /// A hold's life counts from when its order is dated, so no wait shortens it. All orders of a call
+    /// have the moment at which that `began`, so they share one reading of the books.
     pub(crate) async fn start_with(
         self: &Arc<Self>,
         instruction: Instruction,
         hold_life: Option<Duration>,
+        began: Instant,
     ) -> impl Future<Output = Payment> + use<> {
         let mut unsigned = Vec::new();
         for keys in self.signing(instruction.wallet) {
@@ -246,7 +246,10 @@ impl Payer {
         self.client.await_room().await;
         let task = tokio::spawn(async move {
             let _open = open;
-            payer.carry_out(instruction, hold_life, unsigned).await.unwrap_or_else(Payment::from)
+            payer
+                .carry_out(instruction, hold_life, began, unsigned)
+                .await
+                .unwrap_or_else(Payment::from)
         });
         async { task.await.expect("it is never cancelled") }
     }
@@ -261,9 +264,14 @@ impl Payer {
         &self,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
         life: Option<Duration>,
+        began: Instant,
         unsigned: Vec<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
         self.await_carry_over().await?;
+        let mut searched = self.others.holders(wallet, reference, began).await?;
+        if !searched.is_empty() && self.paid_in_group(reference).await?.is_some() {
+            searched.clear();
+        }
         if life.is_some() {
             Box::pin(self.outbox.ready(&self.books(wallet))).await?;
             self.client.confirmed_now().await.map_err(OutboxError::from)?;
@@ -280,28 +288,9 @@ impl Payer {
                 return Ok(used.map_or(Payment::refused(why), |it| Payment::told(&it, &order)));
             }
         }
-        let now = Instant::now();
-        let mut holders = Vec::from_iter(
-            self.group_books.iter().filter(|it| !it.1.lacks(reference, now)).map(|it| it.0),
-        );
-        if holders.iter().any(|&it| it != wallet) && self.paid_in_group(reference).await?.is_some()
-        {
-            holders.clear();
-        }
         let group =
             self.group.as_ref().map(|it| Signatory { wallet: it.0, key: it.1.quickest().id() });
-        let scope = Scope { searched: holders, group };
-        let payment = self.pay(wallet, &order, &scope, unsigned).await?;
-        // A "no" must hold for the other wallets too, as of now.
-        if !payment.has_paid
-            && payment.status != Status::Pending
-            && self.group_books.iter().any(|it| it.0 != wallet)
-            && let Some(used) = Box::pin(self.outbox.find(&self.books(wallet), reference)).await?
-            && used.is_paid()
-        {
-            return Ok(Payment::told(&used, &order));
-        }
-        Ok(payment)
+        self.pay(wallet, &order, &Scope { searched, group }, unsigned).await
     }
 
     /// What was paid under the group wallet stays its key's answer, whatever a wallet has paid outside.

@@ -164,6 +164,19 @@ fn also_if_that_wallet_is_added_to_another_copy_later() {
 }
 
 #[test]
+fn a_key_that_another_wallet_has_just_paid_outside_the_group_is_not_paid_again() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [one, other] = &wallets(&folder);
+    let both = start(&folder, &[one, other], &format!("--group-key {one}"));
+    for key in ["A", "B", "C"] {
+        assert_eq!(both.order("payments", &format!("WARM-{key}"), payment(&folder, one)).0, 200);
+        pay_unclaimed(&folder, other, key);
+        assert_eq!(both.order("payments", key, payment(&folder, one)).0, 409);
+    }
+}
+
+#[test]
 fn a_payment_outside_the_group_changes_no_answer_of_the_group() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);

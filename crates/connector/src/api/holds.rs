@@ -1,6 +1,7 @@
 //! The calls that place a hold, and end it.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection};
@@ -65,7 +66,7 @@ async fn place_hold(
             Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() }
         })
         .await?;
-    answer(payer.start_with(instruction, Some(life)).await.await)
+    answer(payer.start_with(instruction, Some(life), Instant::now()).await.await)
 }
 
 #[derive(Deserialize, ToSchema)]

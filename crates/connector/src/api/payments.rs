@@ -1,6 +1,7 @@
 //! The calls that pay, and that tell what became of a payment.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
@@ -164,9 +165,9 @@ async fn pay_batch(
         let instruction = payment.instruction(&payer, key, |legs| Action::Pay { legs });
         instructions.push(instruction.await.map_err(of_item)?);
     }
-    let mut started = Vec::new();
+    let (mut started, began) = (Vec::new(), Instant::now());
     for instruction in instructions {
-        started.push(payer.start(instruction).await);
+        started.push(payer.start_with(instruction, None, began).await);
     }
     Ok(Json(join_all(started).await))
 }
