@@ -1,6 +1,7 @@
 //! The calls that pay, and that tell what became of a payment.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
@@ -164,9 +165,9 @@ async fn pay_batch(
         let instruction = payment.instruction(&payer, key, |legs| Action::Pay { legs });
         instructions.push(instruction.await.map_err(of_item)?);
     }
-    let mut started = Vec::new();
+    let (mut started, began) = (Vec::new(), Instant::now());
     for instruction in instructions {
-        started.push(payer.start(instruction).await);
+        started.push(payer.start_with(instruction, None, began).await);
     }
     Ok(Json(join_all(started).await))
 }
@@ -204,7 +205,7 @@ async fn find_payment(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Cancellation {
-    /// The wallet that was to pay. Only a connector with `--keys-per-wallet` needs this.
+    /// The wallet that was to pay. You may leave it out if the connector has only one.
     #[schema(value_type = Option<String>, nullable = false)]
     from: Option<WalletId>,
 }
@@ -222,7 +223,8 @@ async fn cancel(
     headers: HeaderMap,
     body: Result<Json<Cancellation>, JsonRejection>,
 ) -> Result<Json<Payment>, Problem> {
-    let (key, wallet) = (Key::of(&headers)?, payer.keeper(body?.from).map_err(Problem::invalid)?);
+    let (key, wallet) =
+        (Key::of(&headers)?, payer.canceller(body?.from).map_err(Problem::invalid)?);
     let note = key.instruction(wallet, Action::Note, CANCELLED.into());
     let (reference, noted) = (note.reference, payer.start(note).await.await);
     answer(payer.find(wallet, reference).await?.unwrap_or(noted))
