@@ -15,5 +15,5 @@ What those keys date after their last block is still forged. A refusal names the
 
 ## A moment that has only just passed
 
-`balance --at` half a second ago failed in 1 of 8 tries on an idle network, whose newest block is up to 2 s old. The Rust SDK and the command now wait for the next block, if the moment lies in the last 10 s.
+`balance --at` half a second ago failed in 1 of 8 tries on an idle network, whose newest block is up to 2 s old. All three SDKs now wait for the next block, if the moment lies in the last 10 s.
 `a_moment_that_has_only_just_passed_is_waited_for` tests that.

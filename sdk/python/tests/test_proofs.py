@@ -38,3 +38,9 @@ def test_the_command_verifies_each_kind_of_proof(localnet):
     for period in (None, at), (at, None):
         lines = json.loads(client.statement(*account, *period).to_json())["lines"]
         assert verify(client.prove_statement(*account, *period))["lines"] == lines != []
+
+
+def test_a_moment_that_has_only_just_passed_is_waited_for(localnet):
+    client, bob = localnet.client(), localnet.bob.address
+    assert client.balance_at(bob, "USD", datetime.now(UTC)) == 100_002_500
+    assert json.loads(client.prove_balance(bob, "USD", datetime.now(UTC)))["movements"]

@@ -30,6 +30,7 @@ _QUERIES = {
     Settings: "settings?",
 }
 _LATEST_HEIGHT = b"\x11"
+_RECENT_S, _POLL_S = 10, 0.25
 
 
 class Accounts:
@@ -73,6 +74,12 @@ class Accounts:
         """The time by which to choose a deadline (K7)."""
         self.roster.stay_current()
         return self.roster.clock.now_s(self._block_time_s)
+
+    def await_block_after(self, moment_us: int | None) -> None:
+        """An idle network's newest block is up to 2 s old, so a recent moment is waited for."""
+        moment_s = (moment_us or 0) / 1e6
+        while 0 <= time.time() - moment_s < _RECENT_S and self._block_time_s() < moment_s:
+            time.sleep(_POLL_S)
 
     def _block_time_s(self) -> float:
         """Any balance shows the time of its block."""

@@ -326,6 +326,7 @@ class Client:
     ) -> Statement:
         """Every movement from `since` to just before `until` or now, proven complete."""
         since_us, until_us = _period(since, until)
+        self._accounts.await_block_after(since_us)
         history = History(self._accounts, self.balance(wallet, currency), _whole)
         end_us, closing, records = history.period(since_us, until_us)
         records = self._endings.with_holds(records, since_us, until_us)
@@ -345,16 +346,17 @@ class Client:
     ) -> str:
         """A file's text for `tidewater verify`. For a balance at a moment, begin and end there."""
         asked = wallet, currency, *_period(since, until)
+        self._accounts.await_block_after(asked[2])
         return Prover.write(self._roster, lambda it: it.statement(*asked, self._endings))
 
     def prove_balance(self, wallet: str, currency: str, at: datetime | None = None) -> str:
         """The same for a balance and what is on hold. It lists every movement since `at`."""
-        at_us = microseconds(at) if at else None
+        self._accounts.await_block_after(at_us := microseconds(at) if at else None)
         return Prover.write(self._roster, lambda it: it.balance(wallet, currency, at_us))
 
     def prove_supply(self, currency: str, at: datetime | None = None) -> str:
         """The same for what is in circulation, or was just before `at`."""
-        at_us = microseconds(at) if at else None
+        self._accounts.await_block_after(at_us := microseconds(at) if at else None)
         return Prover.write(self._roster, lambda it: it.supply(currency, at_us))
 
     def follow_wallet(

@@ -362,6 +362,7 @@ public final class Client implements AutoCloseable {
   /** The period begins at {@code since}, and ends just before {@code until} or now. */
   public Statement statement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
+    reads.awaitBlockAfter(since, clock);
     var period = History.evidence(history(balance(wallet, currency)), since, until, clock);
     return Statement.of(currency(currency), period, since, until);
   }
@@ -375,17 +376,20 @@ public final class Client implements AutoCloseable {
   /** A file's text for {@code tidewater verify}. For a balance at a moment, begin and end there. */
   public String proveStatement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
+    reads.awaitBlockAfter(since, clock);
     return Prover.write(roster, reads, clock, it -> it.statement(wallet, currency, since, until));
   }
 
   /** The same for a balance and what is on hold. It lists every movement since {@code at}. */
   public String proveBalance(Address wallet, String currency, Optional<Instant> at)
       throws InterruptedException {
+    reads.awaitBlockAfter(at.orElse(Instant.EPOCH), clock);
     return Prover.write(roster, reads, clock, it -> it.balance(wallet, currency, at));
   }
 
   /** The same for what is in circulation, or was just before {@code at}. */
   public String proveSupply(String currency, Optional<Instant> at) throws InterruptedException {
+    reads.awaitBlockAfter(at.orElse(Instant.EPOCH), clock);
     return Prover.write(roster, reads, clock, it -> it.supply(currency, at));
   }
 

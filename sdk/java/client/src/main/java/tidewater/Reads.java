@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -201,6 +202,15 @@ final class Reads {
   /** Any balance shows the time of its block. */
   Instant blockTime() throws InterruptedException {
     return balance(Passes.NOBODY, anyCurrency()).time();
+  }
+
+  /** An idle network's newest block is up to 2 s old, so a moment of the last 10 s is waited for. */
+  void awaitBlockAfter(Instant moment, InstantSource clock) throws InterruptedException {
+    while (!moment.isAfter(clock.instant())
+        && moment.isAfter(clock.instant().minusSeconds(10))
+        && blockTime().isBefore(moment)) {
+      Thread.sleep(250);
+    }
   }
 
   private String anyCurrency() {

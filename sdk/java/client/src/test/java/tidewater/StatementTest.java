@@ -99,6 +99,11 @@ class StatementTest extends NetworkTest {
   }
 
   @Test
+  void aMomentThatHasOnlyJustPassedIsWaitedFor() throws Exception {
+    assertEquals("1000025.00", client.balanceAt(bob.address(), "USD", Instant.now()).toString());
+  }
+
+  @Test
   void twoOmissionsThatCancelAreNoticed() throws Exception {
     Instant since = pay(alice, bob, 1, "").time();
     pay(alice, bob, 50, "");
