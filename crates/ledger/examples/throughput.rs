@@ -4,8 +4,8 @@
 //! `cargo run --release -p tidewater-ledger --example throughput -- AGED BOOKS`
 //!
 //! With `AGED`, there are so many more accounts, and every payee is one of those. With `BOOKS`, every
-//! transfer claims its reference, for one of so many senders. The run then lasts 130 s, so that the
-//! window is full and is being emptied, and only its last 40 s count.
+//! transfer claims its reference, for one of so many senders. The 40 s follow 90 s that are not timed,
+//! so that the ids and the books' window are at their full size, and are being forgotten.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -113,10 +113,9 @@ fn main() -> Result<(), Malformed> {
 
     let (mut random, mut spent) = (ChaCha8Rng::seed_from_u64(1), Spent::default());
     let (mut tip, mut slowest) = (network.committee.root(), Duration::ZERO);
-    let filling = if books > 0 { FILLING_BLOCKS } else { 0 };
-    for number in 0..filling + BLOCKS {
-        if number == filling {
-            spent = Spent::default();
+    for number in 0..FILLING_BLOCKS + BLOCKS {
+        if number == FILLING_BLOCKS {
+            (spent, slowest) = (Spent::default(), Duration::ZERO);
         }
         let now = START + BLOCK_INTERVAL * number;
         let batches: Vec<_> = (0..BATCHES_PER_BLOCK)

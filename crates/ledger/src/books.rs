@@ -115,9 +115,32 @@ impl Books {
         }
     }
 
-    /// Enters a key at the latest position (B4, B5).
+    /// Enters a key that has passed [`Self::check`], at the latest position (B4, B5).
     #[inline]
-    pub fn enter(
+    pub fn enter_new(
+        &mut self,
+        number: BookNumber,
+        key: Reference,
+        is_paid: bool,
+        undo_log: &mut UndoLog,
+    ) {
+        self.append(number, key, is_paid, undo_log);
+        self.window.add(Row::key(number, key));
+    }
+
+    /// The same for the reference of an applied transfer that has no claims.
+    #[inline]
+    pub fn enter_unchecked(&mut self, number: BookNumber, key: Reference, undo_log: &mut UndoLog) {
+        // A head from before a key's first row ends with that row, and a search up to a later one finds
+        // the key. So a client that repeats one reference needs no second row, and crowds no index.
+        match self.window.has(&Row::key(number, key)) {
+            true => self.append(number, key, true, undo_log),
+            false => self.enter_new(number, key, true, undo_log),
+        }
+    }
+
+    #[inline]
+    fn append(
         &mut self,
         number: BookNumber,
         key: Reference,
@@ -133,12 +156,6 @@ impl Books {
         let entry = BookEntry::new(key, end - 1, is_paid);
         undo_log.books[book.addition as usize].entries.push(entry);
         (book.head, book.count, book.changes_end) = (book.head.next(&entry), book.count + 1, end);
-        // A head from before a key's first row ends with that row, and a search up to a later one finds
-        // the key. So a client that repeats one reference needs no second row, and crowds no index.
-        let row = Row::key(number, key);
-        if !self.window.has(&row) {
-            self.window.add(row);
-        }
     }
 
     /// Takes back a block that found `len` books, but not its rows in the window.

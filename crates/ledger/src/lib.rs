@@ -39,6 +39,7 @@ mod rows;
 mod rules;
 mod seen;
 mod shard;
+mod slab;
 mod table;
 mod undo_log;
 mod varint;

@@ -5,7 +5,10 @@
 //! key's hash, so growing reads no row either. All slots of a line are compared without a branch,
 //! since a wrong guess of the processor's takes as long as the rest of a search.
 
+use bytemuck::{Pod, Zeroable};
+
 use crate::prefetch::prefetch;
+use crate::slab::Slab;
 
 /// A row's number in its table.
 pub(crate) type RowNumber = u32;
@@ -14,8 +17,8 @@ const SLOTS: usize = 8;
 const VACANT: RowNumber = RowNumber::MAX;
 
 /// Its slots are taken from the first on. A row that finds it full goes on to the next.
-#[derive(Clone, Copy)]
-#[repr(align(64))]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
 struct Line {
     hashes: [u32; SLOTS],
     rows: [RowNumber; SLOTS],
@@ -43,14 +46,14 @@ impl Line {
 #[derive(Clone, Default)]
 pub(crate) struct Shard {
     /// None, or a power of two. At most three quarters of their slots are taken.
-    lines: Vec<Line>,
+    lines: Slab<Line>,
     len: usize,
 }
 
 impl Shard {
     pub fn with_capacity(rows: usize) -> Self {
         let lines = if rows == 0 { 0 } else { (rows * 4).div_ceil(3 * SLOTS).next_power_of_two() };
-        Self { lines: vec![Line::EMPTY; lines], len: 0 }
+        Self { lines: Slab::filled(Line::EMPTY, lines), len: 0 }
     }
 
     /// The lines where a row with this hash may be, in the order in which they are tried.
@@ -92,7 +95,7 @@ impl Shard {
 
     #[cold]
     fn grow(&mut self) {
-        for line in std::mem::replace(self, Self::with_capacity(self.len + 1)).lines {
+        for line in std::mem::replace(self, Self::with_capacity(self.len + 1)).lines.iter() {
             line.taken().for_each(|(hash, row)| self.occupy(hash, row));
         }
     }

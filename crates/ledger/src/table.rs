@@ -77,11 +77,13 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
     }
 
     /// A row with this key that `accept` agrees to.
+    #[inline]
     pub fn find(&self, key: &R::Key, accept: impl Fn(&R) -> bool) -> Option<RowNumber> {
         self.find_among_first(self.len, key, accept)
     }
 
     /// The same, among the first `count` rows.
+    #[inline]
     pub fn find_among_first(
         &self,
         count: RowNumber,

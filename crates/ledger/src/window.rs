@@ -15,8 +15,8 @@ use crate::BookNumber;
 use crate::references::Term;
 use crate::shard::{RowNumber, Shard};
 
-/// Growing rehashes one shard, which then takes a millisecond or two at the peak.
-const SHARDS: usize = 256;
+/// Growing rehashes one shard, which takes a few milliseconds at the peak. More would not fill huge pages.
+const SHARDS: usize = 64;
 const PAGE_ROWS: u64 = 1 << 12;
 /// The index knows a row by its number modulo this, which is far more rows than memory holds.
 const NUMBERS: u64 = 1 << 31;

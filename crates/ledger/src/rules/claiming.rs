@@ -34,6 +34,15 @@ impl Entry<'_> {
         self.check_books_with(claims, None)
     }
 
+    /// The same for a plain transfer's claim, whose book it gives. Nearly always that is open already.
+    #[inline]
+    pub(super) fn check_sole_claim(&mut self, claim: &Claim) -> Result<BookNumber, Rejection> {
+        let Some(book) = self.books.find(claim.hash) else {
+            return self.check_books(&[*claim]).map(|()| self.book_of(claim));
+        };
+        self.check_claim(claim, Some(book)).map(|()| book)
+    }
+
     /// The same for the end of a hold. Its `resolver` needs no account if it `is_paid`, or if there is room (B6).
     pub(super) fn check_resolvers_books(
         &mut self,
@@ -59,17 +68,19 @@ impl Entry<'_> {
         }
         let book_of = |(claim, is_known): (&Claim, bool)| is_known.then(|| self.book_of(claim));
         let books = SmallVec::<[_; 2]>::from_iter(claims.iter().zip(known).map(book_of));
-        claims.iter().zip(books).try_for_each(|(claim, book)| {
-            match book {
-                Some(book) => self.books.check(book, &claim.head, claim.key, self.undo_log)?,
-                None if claim.head == self.first_head(claim) => {}
-                None => return Err(Rejection::StaleBook),
-            }
-            // What a group key has claimed is among no debits of its own, so no opening entry has it.
-            let is_groups =
-                self.references.has_group_claim(claim.wallet, claim.key, self.timestamp);
-            if is_groups { Err(Rejection::DuplicateReference) } else { Ok(()) }
-        })
+        claims.iter().zip(books).try_for_each(|(claim, book)| self.check_claim(claim, book))
+    }
+
+    #[inline]
+    fn check_claim(&self, claim: &Claim, book: Option<BookNumber>) -> Result<(), Rejection> {
+        match book {
+            Some(book) => self.books.check(book, &claim.head, claim.key, self.undo_log)?,
+            None if claim.head == self.first_head(claim) => {}
+            None => return Err(Rejection::StaleBook),
+        }
+        // What a group key has claimed is among no debits of its own, so no opening entry has it.
+        let is_groups = self.references.has_group_claim(claim.wallet, claim.key, self.timestamp);
+        if is_groups { Err(Rejection::DuplicateReference) } else { Ok(()) }
     }
 
     fn has_account(&self, claim: &Claim) -> bool {
@@ -94,7 +105,7 @@ impl Entry<'_> {
     pub(super) fn enter_claims(&mut self, claims: &[Claim], is_paid: bool) {
         for claim in claims {
             let book = self.book_of(claim);
-            self.books.enter(book, claim.key, is_paid, self.undo_log);
+            self.books.enter_new(book, claim.key, is_paid, self.undo_log);
         }
     }
 
@@ -105,7 +116,7 @@ impl Entry<'_> {
             if let Some(book) = self.books.find(from)
                 && self.parties[..index].iter().all(|&[earlier, _]| earlier != from)
             {
-                self.books.enter(book, reference, true, self.undo_log);
+                self.books.enter_unchecked(book, reference, self.undo_log);
             }
         }
     }

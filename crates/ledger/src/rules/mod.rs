@@ -151,14 +151,13 @@ impl Entry<'_> {
             let request = Request { id, signers, reference, claims: false, in_books, memo };
             return self.perform(&request, &Action::Pay { legs: vec![*leg] });
         }
-        if let Some(claim) = &claim
-            && let Err(reason) = self.check_books(std::slice::from_ref(claim))
-        {
-            return Outcome::rejected(reason);
-        }
+        let book = match claim.as_ref().map(|claim| self.check_sole_claim(claim)).transpose() {
+            Ok(book) => book,
+            Err(reason) => return Outcome::rejected(reason),
+        };
         let result = self.pay_leg(signers, leg, 0, payer);
-        match claim {
-            Some(claim) => self.enter_claims(&[claim], result.is_ok()),
+        match book {
+            Some(book) => self.books.enter_new(book, *reference, result.is_ok(), self.undo_log),
             None if result.is_ok() => self.enter_debits(*reference),
             None => {}
         }
