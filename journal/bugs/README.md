@@ -716,6 +716,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [keeper-2: a lost mark brought an old loss back](keeper-2-a-lost-mark-revives-an-old-loss.md)
 - [keeper-1: a backup with a seal but not its chunk could not be restored](keeper-1-a-seal-without-its-chunk.md)
 - [wild-2: a validator's commands took files for their own by name](wild-2-files-taken-by-their-names.md)
+- [strain-4: the lab's check called a handover from outside a fork](strain-4-the-labs-check-misses-a-handover.md)
 - [strain-1: restored folders never took up archives that were ahead only in their votes](strain-1-an-archive-ahead-only-in-votes.md)
 - [strain-2: the clean stop of a restored validator hid its last votes](strain-2-a-stop-hides-a-better-ending.md)
 - [strain-3: a late archive was never taken up, once a lagging peer had let its validator vote](strain-3-a-late-archive-after-a-vote.md)

@@ -213,12 +213,10 @@ pub(crate) fn inspector(layout: &Layout) -> Result<Client> {
     client(layout, directly(layout))
 }
 
-/// The same, once it has learnt the newest epoch.
+/// The same, once it has learnt the newest epoch. An operator may have begun one that no plan knows of.
 pub(crate) async fn current_inspector(layout: &Layout) -> Result<Client> {
     let client = inspector(layout)?;
-    if layout.has_changes {
-        client.refresh().await?;
-    }
+    client.refresh().await?;
     Ok(client)
 }
 

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tempfile::TempDir;
 use tidewater_bench::validator::Embargo;
 use tidewater_bench::{Layout, Report, Site, files};
+use tidewater_node::{NodeConfig, accept_loss};
+use tidewater_protocol::Genesis;
 use tidewater_scenario::FaultKind;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater-lab");
@@ -347,6 +349,31 @@ fn the_steps_run_as_shards_and_validators_that_are_gone_fail_the_check() {
     lab.expect(0, "stop --dir host1");
     lab.expect(1, "check --dir host1 --shard 1/2 --summary 1.json");
     assert!(lab.expect(1, "merge 0.json 1.json").contains("P2: validator 2 cannot be read"));
+}
+
+#[test]
+fn the_check_follows_a_handover_that_no_plan_has_made() {
+    let hosts = Hosts(Lab::new());
+    let (lab, port) = (&hosts.0, Site::on_loopback(4).unwrap()[0].first_port);
+    let network = format!("--hosts 127.0.0.1 --first-port {port} --validators 4 --wallets 1000");
+    lab.expect(0, &format!("prepare --dir host0 {network}"));
+    lab.expect(0, "start --dir host0 --wait");
+    lab.expect(0, "stop --dir host0");
+    // An accepted loss is the shortest way to a handover.
+    let layout = Layout::open(&lab.path("host0")).unwrap();
+    for validator in layout.everyone() {
+        let config = NodeConfig::read(&layout.config_file(validator.into())).unwrap();
+        let genesis = Genesis::from_json(&std::fs::read_to_string(&config.genesis).unwrap());
+        accept_loss(&config, genesis.unwrap().hash()).unwrap();
+    }
+    lab.expect(0, "start --dir host0 --wait");
+    let start = (SystemTime::now() + Duration::from_secs(4)).duration_since(UNIX_EPOCH).unwrap();
+    let load = format!("--start-at {} --rate 100 --seconds 2", start.as_secs());
+    lab.expect(0, &format!("load --dir host0 {load}"));
+    lab.expect(0, "check --dir host0 --summary 0.json");
+    lab.expect(0, "merge 0.json --json report.json");
+    let report: Report = files::read_json(&lab.path("report.json")).unwrap();
+    assert!(report.acked > 0 && report.log_length > report.acked, "{report}");
 }
 
 #[test]
