@@ -59,5 +59,5 @@ The test clients need no copy of a book. Each claims a key with a head from befo
 
 ## What it costs
 
-The bound on memory rose by about 7 GiB with 100 validators, and by 10 GiB with four. That is for junk at every author's rate cap, each transfer from another wallet: two rows for 95 s.
+The bound on memory rose by about 7 GiB with 100 validators, and by 11 GiB with four. That is for junk at every author's rate cap, each transfer from another wallet: two rows for 95 s.
 
