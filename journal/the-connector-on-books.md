@@ -14,6 +14,11 @@ A tester then found two faults, books-2 and books-1.
 - **A key that another wallet had just paid outside the group was paid again, and the repeat then got 409,** since the older payment ranked first. What the group has paid now stays the answer.
   The cause was that the other wallets' books get no claim, and were searched in copies up to 10 s old. We first meant only to document that, until the tester showed that 5a038357 answered 409, thanks to its feed. Each call now reads those books anew, and waiting calls share one reading.
 
+## Rejections, and an accepted loss
+
+We first kept nothing about payments in SQL. A tester showed what that lost (books-6): one copy told a rejection, the members accepted a loss, and its twin on the same database paid the key. Only the first copy's folder knew, and an idle copy made no note.
+Each final no is now in the database before it is told, and every copy hands those to its outbox each second. A payment waits for that only at the start and in a new epoch. To ask the database for every payment would have put SQL back on their path.
+
 ## Carrying a database over
 
 The tables `orders` and `other_debits` stay as they are, and are read in pages before the first payment. The outbox makes a note for each key that the group wallet's book lacks. A mark in its folder spares the next start.
@@ -38,6 +43,7 @@ A restored machine is byte for byte one that was never asked, so only the ledger
 The call's id is stored as one more watched address. So the files that put wallets back after a restore put the call back too, with no code of their own.
 
 We first let any call with an early enough `from` end the stop. A program that always sends `"from": 0` would end it with its next customer, and lose the others. It now takes `acknowledge`, which also answers [reading-2](bugs/reading-2-a-database-without-bookmarks.md).
+A wallet that is added to `--watch` or `--key` later is noted too, or a restore would take it away in silence (books-7). A connector without a key still cannot know.
 The cost is one receipt for each call, and one needless stop for a new database in the place of a running one's.
 
 ## Control totals

@@ -33,7 +33,7 @@ class Connector:
         options += [] if body is None else ["--json", json.dumps(body)]
         for _ in range(120):
             url = f"http://127.0.0.1:{self.port}/v1/{path}"
-            text, status = subprocess.run(["curl", *options, url], capture_output=True, text=True).stdout.rsplit("\n", 1)
+            text, status = subprocess.run(["curl", *options, url], capture_output=True, text=True, check=False).stdout.rsplit("\n", 1)
             if int(status) not in (0, 503):
                 return int(status), json.loads(text)
             time.sleep(1)
@@ -92,7 +92,7 @@ def pay_file(network: Network, prefix: str) -> None:
     rows = f"to,amount,reference\n{bob},1,{prefix}-ROW\n{bob},2,{prefix}-ROW-WITH-A-LONG-NAME\n{stranger},0.01,{prefix}-NO-ROW\n"
     (network.folder / f"{prefix}.csv").write_text(rows)
     words = f"pay-file {prefix}.csv --from {wallet('alice')} --results {prefix}-results.csv"
-    assert subprocess.run([network.program, *words.split()], cwd=network.folder).returncode == 3
+    assert subprocess.run([network.program, *words.split()], cwd=network.folder, check=False).returncode == 3
     network.run(f"send --from {wallet('alice')} --to {stranger} --amount 5")
 
 
@@ -106,7 +106,7 @@ def postgres(port: int, dump: Path) -> Iterator[str]:
         words = f"-D data -h 127.0.0.1 -p {port} --unix_socket_directories="
         with subprocess.Popen([programs / "postgres", *words.split()], cwd=folder, user=user) as server:
             try:
-                wait_until("PostgreSQL is up", lambda: subprocess.run(["pg_isready", "-qd", url]).returncode == 0)
+                wait_until("PostgreSQL is up", lambda: subprocess.run(["pg_isready", "-qd", url], check=False).returncode == 0)
                 yield url
                 subprocess.run(["pg_dump", "--no-owner", "-f", dump, url], check=True)
             finally:

@@ -9,6 +9,7 @@ use sqlx::{AnyConnection, query, query_as};
 use tidewater_client::{Bookmark, Client, ReadError};
 use tidewater_protocol::{BlockDigest, Position, Timestamp};
 
+use crate::calls::CallError;
 use crate::database::InTime;
 use crate::halts::Halt;
 use crate::movement::NUMBERS_PER_POSITION;
@@ -32,6 +33,9 @@ pub enum FeedError {
         after = .0.0.cast_signed() * NUMBERS_PER_POSITION
     )]
     Undone(Position),
+    /// The wallets of its options are not watched yet.
+    #[error(transparent)]
+    Standing(#[from] CallError),
     /// Movements may be missing, and only the bank can tell.
     #[error(transparent)]
     Halted(#[from] Halt),

@@ -3,6 +3,9 @@
 //! A call is answered only once the log has a note of it. A restored feed reads that part of the log again,
 //! meets the note of a call that it lacks, and [halts](crate::halts). The note names no wallet.
 
+use std::collections::HashSet;
+use std::time::Duration;
+
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use sqlx::{query, query_as};
@@ -14,10 +17,13 @@ use crate::{FeedError, Payer, Status, Store, Watchlist};
 
 /// How the memo of a call's note begins.
 const PREFIX: &str = "watch ";
+/// How long a start waits for the wallets of its options to be watched.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a call that watches wallets has no answer.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum CallError {
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum CallError {
     #[error(transparent)]
     Database(#[from] sqlx::Error),
     #[error(
@@ -80,8 +86,52 @@ fn is_like_a_call(record: &LogRecord) -> bool {
 }
 
 impl Watchlist {
-    /// As [`Self::watch`], and then makes the note.
+    /// Watches those of them that are not watched yet, before the feed goes any further.
+    pub async fn always_watch(&self, wallets: Vec<WalletId>, payer: &Payer) {
+        *self.standing.lock().await = wallets;
+        // Another copy's feed may be running. If this fails, this copy's feed tries again.
+        _ = tokio::time::timeout(START_TIMEOUT, self.watch_standing(payer)).await;
+    }
+
+    /// To add one to a feed that has run before is like a call, since a restore may take its option away.
+    /// The note comes first, so that no kill leaves a wallet without one.
+    pub(crate) async fn watch_standing(&self, payer: &Payer) -> Result<(), CallError> {
+        let mut standing = self.standing.lock().await;
+        let new = self.unwatched(&standing).await?;
+        if !new.is_empty() {
+            let mut since = None;
+            if self.store.identity().await?.secret_since != Timestamp::NEVER {
+                since = match self.note_call(Vec::new(), None, payer).await {
+                    Err(CallError::NoKey | CallError::Refused(_)) => None,
+                    since => Some(since?),
+                };
+            }
+            self.store.watch(&new, false, |_, it| since.unwrap_or(it).min(it)).await?;
+            drop(self.cursor().await?);
+        }
+        *standing = Vec::new();
+        Ok(())
+    }
+
+    async fn unwatched(&self, wallets: &[WalletId]) -> sqlx::Result<HashSet<WalletId>> {
+        let (_, known) = self.cursor().await?;
+        Ok(wallets.iter().copied().filter(|it| !known.has(it)).collect())
+    }
+
+    /// As [`Self::watch`], and then makes the note. Without a key, it only takes watched wallets back.
     pub(crate) async fn watch_with_note(
+        &self,
+        wallets: Vec<WalletId>,
+        from: Option<Position>,
+        payer: &Payer,
+    ) -> Result<Position, CallError> {
+        if payer.keepers().is_empty() && self.unwatched(&wallets).await?.is_empty() {
+            return Ok(self.watch(&wallets, from).await?);
+        }
+        self.note_call(wallets, from, payer).await
+    }
+
+    async fn note_call(
         &self,
         mut wallets: Vec<WalletId>,
         from: Option<Position>,

@@ -49,6 +49,8 @@ impl Feed<'_> {
     }
 
     async fn follow_from_the_cursor(&self) -> Result<Infallible, FeedError> {
+        drop(self.watchlist.cursor().await?);
+        self.watchlist.watch_standing(self.payer).await?;
         let mut end = self.watchlist.cursor().await?.0.next_position;
         self.compare_with_the_log().await?;
         self.store.date_secret(&self.payer.client).await?;

@@ -1,6 +1,6 @@
 //! The service that a bank runs beside its own systems, so that those need no SDK.
 //!
-//! It pays each reference at most once, by the wallets' books and without SQL. It follows the log, verifies
+//! It pays each reference at most once, by the wallets' books. It follows the log, verifies
 //! every record, and files each movement of a watched wallet exactly once in its database. So it may be
 //! killed at any moment, and several copies may share a PostgreSQL database.
 
@@ -16,8 +16,10 @@ mod feed;
 mod first_bookmark;
 mod gaps;
 mod group;
+mod grouped;
 mod halts;
 mod keys;
+mod memory;
 mod movement;
 mod other_books;
 mod payee;
@@ -29,6 +31,7 @@ mod schema;
 mod sidecar;
 mod stamps;
 mod store;
+mod told;
 mod watched;
 mod watchlist;
 mod webhook;
@@ -43,6 +46,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 pub use bookmarks::FeedError;
+pub use calls::CallError;
 pub use carry_over::{CarryError, CarryOver};
 pub use database::{Store, StoreError};
 pub use group::{Group, GroupError};

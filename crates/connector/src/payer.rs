@@ -7,13 +7,16 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
-use tidewater_client::{Client, Outbox, OutboxError, Scope, SignError, Signer, Used, hold_life};
+use tidewater_client::{
+    Client, Outbox, OutboxAnswer, OutboxError, Scope, SignError, Signer, Used, hold_life,
+};
 use tidewater_protocol::{Action, Order, Reference, Signatory, Transfer, WalletId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::keys::Keys;
+use crate::memory::Memory;
 use crate::other_books::OtherBooks;
-use crate::{Group, Payment, RETRY_DELAY, Store};
+use crate::{Group, Payment, Store};
 
 /// The most orders under way. At 0.8 s for a receipt, that allows 80,000 a second.
 const MAX_OPEN: usize = 65_536;
@@ -33,8 +36,8 @@ pub struct PayerOptions {
     pub group: Group,
     /// A key of the group wallet, unless the others include one.
     pub group_key: Option<Signer>,
-    /// A database in which an earlier release may have kept answers.
-    pub earlier: Option<Store>,
+    /// A database that keeps each final no, and may have an earlier release's answers.
+    pub store: Option<Store>,
 }
 
 /// What a wallet is to do, once.
@@ -62,8 +65,7 @@ pub struct Payer {
     pub(crate) group: Option<(WalletId, Arc<Keys>)>,
     /// The books of the group's other wallets.
     others: OtherBooks,
-    /// How the last attempt to carry over an earlier release's answers has ended.
-    carried: watch::Sender<Option<Result<(), String>>>,
+    memory: Option<Memory>,
     open: Arc<Semaphore>,
 }
 
@@ -76,8 +78,11 @@ pub enum Failure {
     /// An outside signer has failed.
     #[error("{0}")]
     Signer(String),
-    /// The books may lack an answer that an earlier release has given.
-    #[error("cannot carry over the answers of an earlier release: {0}")]
+    /// The database has not kept a final no, so that cannot be told.
+    #[error("the database has failed: {0}")]
+    Database(String),
+    /// The books may lack an answer that the database has.
+    #[error("cannot carry over the database's answers: {0}")]
     CarryOver(String),
 }
 
@@ -87,7 +92,7 @@ impl Payer {
     pub fn new(
         client: Client,
         keys: Vec<(WalletId, Signer)>,
-        PayerOptions { folder, horizon, group, group_key, earlier }: PayerOptions,
+        PayerOptions { folder, horizon, group, group_key, store }: PayerOptions,
     ) -> Result<Arc<Self>, SignError> {
         let mut signers = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (wallet, signer) in keys {
@@ -128,29 +133,38 @@ impl Payer {
             wallets,
             group,
             others,
-            carried: watch::Sender::new(earlier.is_none().then_some(Ok(()))),
+            memory: store.map(Memory::new),
             open: Semaphore::new(MAX_OPEN).into(),
         });
-        if let Some(store) = earlier {
-            tokio::spawn(payer.clone().carry_over_from(store));
-        }
+        let reader = payer.clone();
+        tokio::spawn(async move {
+            if let Some(memory) = &reader.memory {
+                memory.keep_reading(&reader).await;
+            }
+        });
         failed.into_iter().for_each(|it| _ = tokio::spawn(payer.clone().ask_for_a_pass(it)));
         Ok(payer)
     }
 
-    async fn carry_over_from(self: Arc<Self>, store: Store) {
-        while let Err(error) = self.carry_over(&store).await {
-            tracing::warn!(%error, "cannot carry over the answers of an earlier release just now");
-            self.carried.send_replace(Some(Err(error.to_string())));
-            tokio::time::sleep(RETRY_DELAY).await;
-        }
-        self.carried.send_replace(Some(Ok(())));
+    /// All that must come before this wallet's keys are searched.
+    async fn prepare(&self, wallet: WalletId) -> Result<(), Failure> {
+        let Some(memory) = &self.memory else { return Ok(()) };
+        // This shows a new epoch. If it fails, the search says why, or outlasts an outage.
+        _ = self.outbox.ready(&[self.keeper_of(wallet)]).await;
+        memory.await_reading(self).await
     }
 
-    async fn await_carry_over(&self) -> Result<(), Failure> {
-        let mut state = self.carried.subscribe();
-        let ending = state.wait_for(Option::is_some).await.expect("the sender is here").clone();
-        ending.expect("it was awaited").map_err(Failure::CarryOver)
+    /// It comes before the caller hears of it.
+    async fn keep(&self, wallet: WalletId, key: Reference, used: &Used) -> Result<(), Failure> {
+        match self.memory.as_ref().filter(|_| used.is_final_no()) {
+            Some(memory) => memory.add((self.keeper_of(wallet), key, used.id())).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The wallet whose book must hold every key of this one.
+    pub(crate) fn keeper_of(&self, wallet: WalletId) -> WalletId {
+        self.group.as_ref().map_or(wallet, |it| it.0)
     }
 
     async fn ask_for_a_pass(self: Arc<Self>, wallet: WalletId) {
@@ -267,7 +281,7 @@ impl Payer {
         began: Instant,
         unsigned: Vec<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
-        self.await_carry_over().await?;
+        self.prepare(wallet).await?;
         let mut searched = self.others.holders(wallet, reference, began).await?;
         if !searched.is_empty() && self.paid_in_group(reference).await?.is_some() {
             searched.clear();
@@ -284,7 +298,7 @@ impl Payer {
             Box::pin(self.client.confirm_present()).await.map_err(OutboxError::from)?;
             if let Some(why) = self.fault(&order) {
                 // The key may have been paid while such an order was valid.
-                let used = Box::pin(self.outbox.find(&self.books(wallet), reference)).await?;
+                let used = Box::pin(self.used(wallet, reference)).await?;
                 return Ok(used.map_or(Payment::refused(why), |it| Payment::told(&it, &order)));
             }
         }
@@ -328,7 +342,11 @@ impl Payer {
             };
             signed.boxed()
         };
-        Ok(Payment::of(self.outbox.pay(order, scope, sign).await?, order))
+        let answer = self.outbox.pay(order, scope, sign).await?;
+        if let OutboxAnswer::Used(used) = &answer {
+            self.keep(wallet, order.reference, used).await?;
+        }
+        Ok(Payment::of(answer, order))
     }
 
     async fn order(
@@ -358,20 +376,30 @@ impl Payer {
         wallet: WalletId,
         reference: Reference,
     ) -> Result<Option<Payment>, Failure> {
-        self.await_carry_over().await?;
+        self.prepare(wallet).await?;
+        Ok(self.used(wallet, reference).await?.as_ref().map(Payment::found))
+    }
+
+    async fn used(&self, wallet: WalletId, reference: Reference) -> Result<Option<Used>, Failure> {
         let used = match self.paid_in_group(reference).await? {
             None => self.outbox.find(&self.books(wallet), reference).await?,
             paid => paid,
         };
-        Ok(used.as_ref().map(Payment::found))
+        if let Some(used) = &used {
+            self.keep(wallet, reference, used).await?;
+        }
+        Ok(used)
     }
 
-    /// What has become of each instruction. It is `pending` if it has yet to be paid. It sends nothing.
+    /// What has become of each instruction. It is `pending` if it has yet to be paid. It pays nothing.
     pub async fn review(
         &self,
         all: impl Iterator<Item = &Instruction>,
     ) -> Result<Vec<Payment>, Failure> {
-        self.await_carry_over().await?;
+        for wallet in self.keepers() {
+            self.prepare(wallet).await?;
+            self.outbox.ready(&[wallet]).await?;
+        }
         let now = Instant::now();
         let outcome = async |it: &Instruction| {
             Ok(match self.outbox.find_since(&self.books(it.wallet), it.reference, now).await? {

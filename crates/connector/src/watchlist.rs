@@ -1,7 +1,7 @@
 //! Which wallets are watched. A database that was restored cannot know what it has lost, so each copy
 //! also keeps them in its sidecar, and puts back those that are missing before it files anything.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -22,6 +22,8 @@ pub struct Watchlist {
     pub(crate) sidecar: Sidecar,
     /// Where the feed begins, or once did.
     pub(crate) first: Position,
+    /// Those that are to be watched without a call, until that has been seen to.
+    pub(crate) standing: Mutex<Vec<WalletId>>,
     known: Mutex<Known>,
 }
 
@@ -35,8 +37,6 @@ pub(crate) struct Known {
     last_watched: i64,
     /// The row with the greatest number. A database that has lost it may have been restored.
     newest: Option<Watch>,
-    /// Those that are to be watched without a call, until that has been seen to.
-    standing: Vec<WalletId>,
     /// The beginning that was last saved.
     beginning: Option<Position>,
 }
@@ -61,16 +61,10 @@ impl Watchlist {
         watches.iter_mut().for_each(|it| it.1 = it.1.max(first));
         // Of a wallet's positions, the last counts.
         watches.sort_unstable_by_key(|it| std::cmp::Reverse(it.1));
-        let list = Self { store, sidecar, first, known: Mutex::default() };
+        let list =
+            Self { store, sidecar, first, standing: Mutex::default(), known: Mutex::default() };
         list.remember(&mut *list.known.lock().await, watches.into_iter(), None).await?;
         Ok(Arc::new(list))
-    }
-
-    /// Watches those of them that are not watched yet, before the feed goes any further.
-    pub async fn always_watch(&self, wallets: impl IntoIterator<Item = WalletId>) {
-        self.known.lock().await.standing.extend(wallets);
-        // Another copy's feed may be running. If the database fails, this copy's feed tries again.
-        _ = self.cursor().await;
     }
 
     /// Gives the position from which every movement of these wallets is filed.
@@ -104,14 +98,7 @@ impl Watchlist {
                 self.read_up_to(&mut known, cursor).await?;
             }
             if known.unseen.is_empty() {
-                let new = known.standing.iter().filter(|it| !known.has(it));
-                let new = HashSet::from_iter(new.copied());
-                if new.is_empty() {
-                    known.standing = Vec::new();
-                    return Ok((cursor, known));
-                }
-                self.store.watch(&new, false, |_, reached| reached).await?;
-                continue;
+                return Ok((cursor, known));
             }
             let wallets = known.unseen.keys().copied().collect();
             let is_late = self.sidecar.knew_before(&wallets, cursor.furthest()).await?;

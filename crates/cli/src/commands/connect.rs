@@ -133,10 +133,10 @@ impl Connect {
             horizon: self.horizon,
             group,
             group_key: group_key.map(|it| it.key),
-            earlier: Some(store.clone()),
+            store: Some(store.clone()),
         };
         let payer = Payer::new(client, keys, options)?;
-        watchlist.always_watch(own.into_iter().chain(listed.concat())).await;
+        watchlist.always_watch(own.into_iter().chain(listed.concat()).collect(), &payer).await;
         let port = TcpListener::bind(listen)
             .await
             .with_context(|| format!("cannot listen on {listen}"))?;

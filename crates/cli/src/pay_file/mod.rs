@@ -79,7 +79,7 @@ impl PayFile {
         // Without a horizon, so that a row is found however long ago it was paid.
         let options = PayerOptions {
             folder: self.outbox.folder.path(&self.connection),
-            earlier: self.outbox.folder.earlier(&client, &self.connection, wallet).await?,
+            store: self.outbox.folder.earlier(&client, &self.connection, wallet).await?,
             ..PayerOptions::default()
         };
         let payer = Payer::new(client.clone(), keys, options)?;

@@ -377,6 +377,31 @@ fn a_rejection_that_a_copy_has_only_looked_up_outlasts_a_loss() {
 }
 
 #[test]
+fn so_does_one_that_only_another_copy_of_the_database_has_told() {
+    let (folder, postgres) = (Folder::new(), crate::postgres::Postgres::start());
+    let (localnet, go_back) = crate::feed::network_that_can_go_back(&folder);
+    let copy = |outbox| {
+        let options = format!("--key {ALICE} --database {} --outbox {outbox}", postgres.url);
+        Connector::start(&folder, &options)
+    };
+    let [new] = &empty_wallets(&folder);
+    let body = json!({ "to": folder.wallet(new).id(), "amount": "0.01", "currency": "USD" });
+    let teller = copy("lost");
+    assert_eq!(teller.order("payments", "R", body.clone()).1["status"], "rejected");
+    assert_eq!(teller.order("payments/cancel", "C", json!({})).1["status"], "cancelled");
+    postgres.ask("ALTER TABLE told RENAME TO away");
+    assert_eq!(teller.order("payments", "UNKEPT", body.clone()).0, 503);
+    postgres.ask("ALTER TABLE away RENAME TO told");
+    drop(teller);
+    let _localnet = go_back(localnet);
+    crate::feed::pay(&folder, new, "5");
+    let other = copy("new");
+    assert_eq!(["R", "C"].map(|it| other.order("payments", it, body.clone()).0), [409; 2]);
+    // The ledger has them again, for a program without that database too.
+    assert_eq!(start(&folder, &[ALICE], "").order("payments", "R", body).0, 409);
+}
+
+#[test]
 fn a_group_goes_on_after_a_loss() {
     let folder = Folder::new();
     let (localnet, go_back) = crate::feed::network_that_can_go_back(&folder);

@@ -439,6 +439,36 @@ fn so_does_one_that_has_gone_back_to_before_its_first_start() {
 }
 
 #[test]
+fn and_one_whose_options_have_lost_a_wallet() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let start = |wallets| {
+        Connector::start(&folder, &format!("--from 1 {NOTARY} {}", watching(&folder, wallets)))
+    };
+    let first = start(&[BOB]);
+    pay(&folder, BOB, "1");
+    wait_for(&first, &["1.00"]);
+    drop(first);
+    shell(&folder, &format!("tar --ignore-failed-read -cf backup {WHOLE_MACHINE}"));
+    let second = start(&[BOB, CAROL]);
+    pay(&folder, CAROL, "2");
+    wait_for(&second, &["1.00", "2.00"]);
+    drop(second);
+    shell(&folder, &format!("rm -rf {WHOLE_MACHINE}; tar -xf backup"));
+    wait_for_a_lost_call(&start(&[BOB]), 2);
+}
+
+#[test]
+fn a_feed_without_a_key_goes_back_for_a_wallet_of_its_file() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let connector = watching_bob(&folder, "--from 1");
+    let body = json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+    wait_for(&connector, &["25.00"]);
+}
+
+#[test]
 fn no_feed_stops_for_the_calls_of_another_in_the_same_place() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);

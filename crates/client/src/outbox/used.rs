@@ -56,7 +56,7 @@ impl Used {
     }
 
     /// Whether a caller that hears of it may pay anew under another key.
-    pub(super) fn is_final_no(&self) -> bool {
+    pub fn is_final_no(&self) -> bool {
         let Self::Settled(transfer, receipt) = self else { return true };
         receipt.entry().outcome != Outcome::Applied
             || (self.is_note() && transfer.memo() == CANCELLED)

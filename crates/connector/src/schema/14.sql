@@ -27,3 +27,12 @@ WHERE since > 0 AND since <= COALESCE((SELECT min(position) FROM bookmarks), sin
     SELECT 1 FROM feed WHERE steps IS NULL OR last_delivered > 0
     OR earliest > (SELECT min(since) FROM watched) OR EXISTS (SELECT 1 FROM orders WHERE format IS NULL)
 );
+
+-- Each key that was told to be rejected or cancelled, with the wallet whose book must have it.
+CREATE TABLE IF NOT EXISTS told (
+    number BIGINT PRIMARY KEY,
+    wallet TEXT NOT NULL,
+    reference BYTEA NOT NULL,
+    id BYTEA NOT NULL,
+    UNIQUE (wallet, reference)
+);
