@@ -117,6 +117,16 @@ def test_an_old_order_without_an_outcome_is_never_paid_beside_its_repeat(localne
     for_each_sdk(localnet, case)
 
 
+def test_an_early_order_that_came_after_the_book_had_opened_is_no_answer(localnet):
+    def case(payer):
+        assert payer.pay("OPENS", outbox=f"{payer.sdk}-new") == "applied"
+        file(payer, late := old_order(payer, "R", 500, claims=True))
+        assert not localnet.client().submit(late).applied
+        assert (payer.pay("R"), payer.paid("R")) == ("applied", 1)
+
+    for_each_sdk(localnet, case)
+
+
 def test_one_that_claims_nothing_is_waited_for(localnet):
     def case(payer):
         file(payer, plain := old_order(payer, "R", 500, 15))

@@ -17,6 +17,7 @@ _NOT_KEPT = {
     Outcome.APPROVAL_REQUIRED,
     Outcome.DUPLICATE_REFERENCE,
     Outcome.NO_ACCOUNT,
+    Outcome.STALE_BOOK,
 }
 
 

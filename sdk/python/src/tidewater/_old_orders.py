@@ -7,10 +7,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from ._deadline_claims import has_claim, is_payer
-from ._used import BEYOND_ANY_LIFETIME_US, Used, look_up
+from ._used import BEYOND_ANY_LIFETIME_US, Used, has_lost_its_claim, look_up
 from .client import Client
 from .errors import Expired
-from .proofs import Outcome
 from .transfer import Transfer, debited_by
 
 # Ends a file unless its release called every rejection final.
@@ -34,7 +33,7 @@ class OldOrder(NamedTuple):
             record = None
             with suppress(Expired):
                 record = client.lookup(id)
-        if not record or record.receipt.outcome is Outcome.DUPLICATE_REFERENCE:
+        if not record or has_lost_its_claim(record):
             return Used(id, None) if self.was_told else None
         return Used(id, record) if record.paid or self.is_early or self.was_told else None
 

@@ -42,11 +42,15 @@ def look_up(client: Client, id: bytes) -> Used:
     """A transfer that has been told as an answer. Raises `Unavailable` if it has no outcome yet."""
     found = client._find(TransferId(id, client.genesis.network))
     if isinstance(found, Record):
-        is_void = found.receipt.outcome in (Outcome.DUPLICATE_REFERENCE, Outcome.STALE_BOOK)
-        return Used(id, None if is_void else found)
+        return Used(id, None if has_lost_its_claim(found) else found)
     if isinstance(found, Expired):
         return Used(id, None)
     raise Unavailable(f"the transfer {id.hex()} has no outcome yet")
+
+
+def has_lost_its_claim(record: Record) -> bool:
+    """Such a rejection says nothing of the key: another order may have paid it, or none."""
+    return record.receipt.outcome in (Outcome.DUPLICATE_REFERENCE, Outcome.STALE_BOOK)
 
 
 def carrying_memo(id: bytes) -> bytes:
