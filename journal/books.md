@@ -61,3 +61,21 @@ The test clients need no copy of a book. Each claims a key with a head from befo
 
 The bound on memory rose by about 7 GiB with 100 validators, and by 11 GiB with four. That is for junk at every author's rate cap, each transfer from another wallet: two rows for 95 s.
 
+**A claim misses its target of 0.5 µs. It adds about 0.8 µs on the executor,** and 0.04 µs on the threads that hash ids. History's index and the checkpoints come on top.
+
+    cargo run --release -p tidewater-ledger --example throughput -- 0 SENDERS
+
+That is 150,000 transfers a second with a full window, on one core of an otherwise idle AMD EPYC, with the three rows side by side. Each figure is µs of `apply` for one transfer, in three alternating runs.
+
+| transfers | first version | with one look-up of the book, and huge pages |
+|---|--:|--:|
+| plain, and no book is open | 0.31, 0.33, 0.32 | 0.33, 0.32, 0.34 |
+| all claim, from 4,096 wallets | 1.25, 1.25, 1.39 | 1.09, 1.12, 1.28 |
+| all claim, from 4,000,000 wallets | 1.27, 1.24, 1.22 | 1.14, 1.09, 1.28 |
+
+We did not time those two changes apart on that machine. On a busy one, huge pages alone took 1.56 to 1.42 µs, in one run each.
+The ledger before books took 0.33 to 0.51 µs for a plain transfer in noisier runs, beside 0.35 to 0.52 with books, so we saw no cost for those. Plain transfers beside many open books were not timed.
+
+Our sketch had promised 0.11 to 0.29 µs. It had one table whose ended rows are simply overwritten. We kept the ledger's own index, which removes each row, because a mistake in a lazy one after an undo would lose a key and pay twice.
+We expected misses in the cache to dominate, but 4,096 wallets cost as much as four million. The profile is flat: SHA-256, the searches and inserts of the window, its removals, and the allocations for each block's entries.
+What is left to try: hash the heads of a block sixteen at a time at its end, keep a block's entries in one list, and hand that to history without a copy. At 150,000 claims a second the executor is busy for 17% of its time, so this is not yet what limits a validator.
