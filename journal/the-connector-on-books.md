@@ -59,11 +59,11 @@ That replaced about 1,000 lines of guesses and the turns between files. Two chec
 
 | 100,000 payments | 5a038357, a second | µs of CPU each | books, a second | µs of CPU each |
 |---|--:|--:|--:|--:|
-| `pay-file` | 9,600 to 13,300 | 119 to 156 | 24,100 to 29,800 | 39 to 46 |
-| connector, SQLite | 13,700 to 19,700 | 93 to 115 | 26,100 to 28,800 | 54 to 56 |
-| connector, PostgreSQL | 14,300 to 19,400 | 125 to 157 | 24,900 to 28,800 | 62 to 68 |
+| `pay-file` | 7,600 to 11,000 | 138 to 177 | 27,000 to 35,200 | 40 to 48 |
+| connector, SQLite | 12,000 to 14,000 | 115 to 122 | 25,400 to 36,000 | 53 to 58 |
+| connector, PostgreSQL | 9,900 to 13,600 | 168 to 184 | 26,300 to 32,200 | 62 to 67 |
 
-A file of one row took 60 to 72 ms, where it took 186 to 240. One call took 11 to 14 ms, and 11 to 18 before. The connector's figures now include filing each debit of its own wallet. We did not test 60,000 a second.
+A file of one row took 85 to 127 ms, where it took 241 to 288. One call took 16 to 20 ms, and 13 to 23 before. The connector's figures now include filing each debit of its own wallet. We did not test 60,000 a second.
 
 **Many wallets were the worst gap.** Each payment searches every wallet's book, where the old design had one table for all. One run each, with 10,000 payments and one validator:
 
