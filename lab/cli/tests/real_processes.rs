@@ -182,7 +182,7 @@ fn payments_in_two_currencies_stay_whole_through_a_power_loss() {
 fn a_key_is_paid_once_through_a_power_loss() {
     let lab = Lab::new();
     lab.write("faults.toml", "[[fault]]\nkind = 'power-loss'\nwho = 'all'\nat_s = 2\nfor_s = 1");
-    let load = "--rate 400 --seconds 6 --wallets 500 --books 0.8 --multi-leg 0.2";
+    let load = "--rate 400 --seconds 6 --books 0.8 --multi-leg 0.2";
     let report = lab.bench(&format!("--validators 4 {load} --faults faults.toml"));
     assert_eq!(
         (report.faults[0].took_effect, report.acked),

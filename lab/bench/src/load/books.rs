@@ -25,7 +25,8 @@ const PAUSE: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Each read waits for a poll (C9), and each note for a block. Those that wait together share that.
 const CALLS_AT_ONCE: usize = 256;
-const NOTE_LIFETIME: Duration = Duration::from_secs(10);
+/// For the first reading, and for each note. The machine may be busy.
+const OPENING_PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) struct Heads {
     client: Client,
@@ -44,7 +45,14 @@ impl Heads {
     ) -> Result<Self> {
         let ids = wallets.iter().map(|&it| (it, WalletId(keyring.public_keys()[it as usize])));
         let heads = Self { client, wallets: ids.collect(), latest: Mutex::default() };
-        heads.read_all().await.context("no validator tells the heads of books")?;
+        let first_reading = async {
+            while heads.read_all().await.is_none() {
+                sleep(PATIENCE).await;
+            }
+        };
+        timeout(OPENING_PATIENCE, first_reading)
+            .await
+            .context("no validator tells the heads of books")?;
         let mut nonces = Nonces::new(rand::random());
         let ours = wallets.iter().skip(shard.index).step_by(shard.count);
         let notes =
@@ -93,7 +101,7 @@ impl Heads {
         let order = Order {
             network: self.client.network().committee().network(),
             reference: key,
-            deadline: Timestamp(clock::now_us()) + NOTE_LIFETIME,
+            deadline: Timestamp(clock::now_us()) + OPENING_PATIENCE,
             signers: vec![Signatory::first_key_of(self.wallets[&wallet])],
             action: Action::Note,
             memo: Vec::new(),
