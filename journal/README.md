@@ -175,7 +175,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Outside signers, holds and proofs, from the user's side](holds-for-users.md)
 - [A review of holds, policies, outside signers and proofs](review-of-holds.md)
 - [The gateway lists the fields that it takes, and rejects through the ledger](gateway-fields-and-vetoes.md)
-- [The gateway's final answers rest on the ledger, and it looks for twins](gateway-proofs-and-twins.md)
+- [The gateway's final answers rest on the ledger, and it looks for twins](gateway-proofs-and-twins.md), replaced by the next entry
+- [The Java outbox and the ISO 20022 gateway on books](the-gateway-on-books.md)
 - [One key among many wallets, and respelled references, without the database](without-the-database.md)
 - [Telling references apart, in place of guessing their spellings](telling-references-apart.md)
 - [The ledger keeps the no](the-ledger-keeps-the-no.md)

@@ -732,3 +732,4 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [books-3: `cancel` denied an applied settlement](books-3-a-settlement-without-a-claim.md)
 - [books-4: `cancel` called an earlier gateway's rejection paid](books-4-an-old-gateways-rejection.md)
 - [books-8: an old order that met an open book was taken for a rejection](books-8-an-old-order-meets-an-open-book.md)
+- [books-9: a running Java outbox paid what its folder had called rejected](books-9-a-rejection-that-another-process-told.md)

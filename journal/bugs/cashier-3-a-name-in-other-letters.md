@@ -1,4 +1,4 @@
-# cashier-3: the gateway paid `Michał` again as `Michal` (open in part)
+# cashier-3: the gateway paid `Michał` again as `Michal`
 
 **Found by** a tester of the gateway.
 
@@ -12,5 +12,8 @@
 
 **Cost.** Beside such a name, another payment with the same id, amount and accounts stays `PDNG`, where it got `AM05` or was paid. Gateways from before and after this fix do not match each other's announcements.
 
-**Still open** if an earlier gateway has paid it, and the repeat is all ASCII. Its memo holds only hashes, which do not show what letters a name had.
-To doubt all of those would leave no way to pay a new transaction by other `RmtInf`. `alsoIfAnEarlierGatewayHasPaidIt` is marked.
+**That left** a payment by an earlier gateway, with a repeat that is all ASCII. Its memo holds only hashes, which do not show what letters a name had.
+
+**Second fix.** [On books](../the-gateway-on-books.md), names and text decide neither a payment nor an `AM05`, whatever their letters. The hash that said so is gone. A new transaction beside such an old one needs a later date, and other `RmtInf` no longer does.
+
+**Tests.** `alsoIfAnEarlierGatewayHasPaidIt`, which was marked, and `ReleasesTest` with what each release has really paid to `Michał`.

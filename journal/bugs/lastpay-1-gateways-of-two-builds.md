@@ -6,4 +6,6 @@
 
 **Cause, by reading.** That fix hashes fewer terms, so the two builds' announcements do not match.
 
-**Closed without a fix.** a33a3976 was never a release, and only releases are supported. The changelog has all gateways upgraded together.
+**Fix.** [Gateways no longer announce](../the-gateway-on-books.md). A new one first opens the wallet's book, after which the ledger rejects every order of an old one. It then reads what the old ones have paid, which can no longer change.
+
+**Tests.** `norIfAGatewayWithoutBooksPaysTheFirstWhileThisOneStarts` and `aProgramWithoutBooksPaysOnlyUntilTheBookOpens`.

@@ -22,6 +22,7 @@ public final class Book {
   static final String CARRIED = "carried ";
 
   private static final Pattern CARRIED_ID = Pattern.compile(CARRIED + "([0-9a-f]{64})");
+  private static final Pattern GATEWAYS_VETO = Pattern.compile("(?s)RJCT [A-Z0-9]{4}.*");
 
   final Address wallet;
   final BookCopy copy;
@@ -40,8 +41,16 @@ public final class Book {
       this(record.transfer().id(), Optional.of(record));
     }
 
-    /** If not, it was rejected or is a note. */
+    /** If not, it was rejected or is a note. Gateways without books rejected a UETR by a payment to themselves. */
     public boolean isPaid() {
+      Order order = record.map(it -> it.transfer().order()).orElse(null);
+      return hasPaidEntry()
+          && !(order.action() instanceof Action.Pay pay
+              && pay.legs().stream().allMatch(it -> it.from().equals(it.to()))
+              && GATEWAYS_VETO.matcher(order.memo().toText()).matches());
+    }
+
+    private boolean hasPaidEntry() {
       return record.filter(it -> it.receipt().isApplied() && !isNote()).isPresent();
     }
 
@@ -73,9 +82,22 @@ public final class Book {
     copy.catchUp(System.nanoTime());
   }
 
+  /**
+   * Has the ledger keep the answers that only the folder knows, if the client has the wallet's key. Every
+   * payment does this first, so call it only if you tell answers from {@link #search}.
+   */
+  public void carryOver() throws IOException, InterruptedException {
+    carryOver.run();
+  }
+
   /** Empty if the key has not been used so far. */
   public Optional<Found> search(Reference key) throws IOException, InterruptedException {
     return found(key, Optional.ofNullable(copy.search(List.of(key)).used().get(key)), Optional.empty());
+  }
+
+  /** Whether the copy has an entry for it. That fetches no record, and leaves out the folder's own answers. */
+  public boolean hasEntry(Reference key) throws InterruptedException {
+    return !copy.search(List.of(key)).used().isEmpty();
   }
 
   /** Whether it has a key of its own. From then on, the debits from before it can no longer change. */
@@ -123,7 +145,7 @@ public final class Book {
 
   private Use useOf(Reference key, BookEntry entry, LogRecord record) throws InterruptedException {
     var use = new Use(record);
-    if (!keysOf(record.transfer()).contains(key) || use.isPaid() != entry.isPaid()) {
+    if (!keysOf(record.transfer()).contains(key) || use.hasPaidEntry() != entry.isPaid()) {
       catchUp();
       throw new UnavailableException("the log no longer has the transfer that used " + key);
     }
@@ -150,8 +172,7 @@ public final class Book {
 
   private Use lookUp(Bytes told) throws InterruptedException {
     var id = new TransferId(told, Optional.of(client.genesis().network()));
-    var enteredNothing = List.of(Outcome.DUPLICATE_REFERENCE, Outcome.STALE_BOOK);
-    return new Use(id, client.reads.loggedInTheEnd(id).filter(it -> !enteredNothing.contains(it.receipt().outcome())));
+    return new Use(id, client.reads.loggedInTheEnd(id).filter(it -> !it.receipt().outcome().isAboutAClaim()));
   }
 
   /** An accepted loss can undo a rejection, so the folder has it before anybody hears it. */

@@ -43,7 +43,7 @@ final class BookCopy {
   private int epoch;
   /** When the present head was asked for. It is null until the first has come. */
   private volatile Long askedNanos;
-  /** How often the copy has been made anew, which can lose keys that it had. */
+  /** Grows whenever the book may have lost keys: if the copy was made anew, and in each new epoch. */
   private volatile int generation;
   private long failedNanos = System.nanoTime();
   private TidewaterException failure;
@@ -183,7 +183,7 @@ final class BookCopy {
       if (continuation.isPresent()) {
         base.add(pages.packed(), status.head());
       }
-      generation += continuation.isPresent() && keys == earlier ? 0 : 1;
+      generation += continuation.isPresent() && keys == earlier && epoch == newestEpoch ? 0 : 1;
       entries = base;
       earlier = keys;
       epoch = newestEpoch;

@@ -52,7 +52,7 @@ final class CarryOver {
     return hasOldOrders;
   }
 
-  /** Call it before the wallet pays. It returns at once unless the copy has been made anew. */
+  /** Call it before the wallet pays. It returns at once unless the book may have lost keys. */
   void run() throws IOException, InterruptedException {
     if (isDue()) {
       synchronized (this) {

@@ -170,6 +170,7 @@ public final class Client implements AutoCloseable {
   }
 
   private Order end(Wallet who, Transfer hold, Action.Ending ending) {
+    payers.put(who.party(), who);
     return order(List.of(who.party()), ending).withMemo(hold.order().memo());
   }
 
@@ -419,7 +420,7 @@ public final class Client implements AutoCloseable {
     return new History<>(roster, reads, closing, Optional::of);
   }
 
-  /** Reads the party's wallet with its key, if a payment was ordered with that. */
+  /** Reads the party's wallet with its key, if an order was made with that. */
   void readFor(Party party) {
     Optional.ofNullable(payers.get(party)).ifPresent(roster.passes::add);
   }

@@ -49,14 +49,15 @@ public abstract sealed class NoReceiptException extends Exception {
    * <p>The reason is {@code busy} if it has found no room for 15 s while others have. Send the same
    * transfer again, and fewer at once.
    *
-   * <p>An {@link Outbox} also throws it for a rejection that has left the reference free, and as {@code
-   * upgrading} before protocol version 7. Correct the cause, and use the same reference again.
+   * <p>An {@link Outbox} also throws it for a rejection that has left the reference free.
+   * Correct the cause, and use the same reference again.
    */
   public static final class Refused extends NoReceiptException {
     private static final Map<String, String> ADVICE =
         Map.of(
             "wrong_network", ": it is for another, and only that one can tell its outcome; check the genesis",
-            "upgrading", ": the members must first raise the protocol version. An outbox needs version 7");
+            "no_account", ": the wallet has no account in that currency, so fund it first",
+            "upgrading", ": the members must first raise the protocol version");
 
     private final String reason;
     private final transient Receipt receipt;

@@ -15,7 +15,7 @@ final class OldClaims {
   private static final int CLAIMING_MICROS = 999_983;
   private static final Set<Outcome> NOT_KEPT =
       EnumSet.of(
-          Outcome.WRONG_KEY, Outcome.APPROVAL_REQUIRED, Outcome.DUPLICATE_REFERENCE, Outcome.NO_ACCOUNT);
+          Outcome.WRONG_KEY, Outcome.APPROVAL_REQUIRED, Outcome.DUPLICATE_REFERENCE, Outcome.NO_ACCOUNT, Outcome.STALE_BOOK);
 
   private OldClaims() {}
 

@@ -64,7 +64,7 @@ record OldOrders(Client client, Path folder, Address wallet) {
     boolean mayBePaid = !OldClaims.hasOne(filed.transfer) && id.deadline().isBefore(client.now().plus(BEYOND_ANY_LIFETIME));
     boolean isOpen = !filed.wasTold && !mayBePaid && id.deadline().isAfter(client.now());
     Optional<LogRecord> record = isOpen ? client.reads.loggedSoFar(id) : client.reads.loggedInTheEnd(id);
-    var use = new Book.Use(id, record.filter(it -> it.receipt().outcome() != Outcome.DUPLICATE_REFERENCE));
+    var use = new Book.Use(id, record.filter(it -> !it.receipt().outcome().isAboutAClaim()));
     boolean isFinal = filed.wasTold || use.isPaid() || filed.isEarly && use.record().isPresent();
     return Optional.of(use).filter(it -> isFinal);
   }

@@ -33,6 +33,11 @@ public enum Outcome {
   /** It claims a head of a book that is no longer recent. It has used up nothing. */
   STALE_BOOK;
 
+  /** Such a rejection says nothing of what has become of the reference. */
+  boolean isAboutAClaim() {
+    return this == DUPLICATE_REFERENCE || this == STALE_BOOK;
+  }
+
   static Outcome rejection(String name) {
     for (Outcome outcome : values()) {
       if (outcome != APPLIED && outcome.name().toLowerCase(Locale.ROOT).equals(name)) {

@@ -175,7 +175,8 @@ final class Payment {
     try {
       if (last == null) {
         if (!patiently(client::hasBooks)) {
-          throw new NoReceiptException.Refused(order.signedBy().id(), "upgrading");
+          // Nothing has been searched, and an older program may have paid it.
+          throw new NoReceiptException.Unknown(order.signedBy().id(), "an outbox needs protocol version 7; the members must raise it");
         }
         hits = patiently(this::endedHold);
       } else if (last.failure instanceof NoReceiptException.Unknown doubt) {
@@ -183,10 +184,13 @@ final class Payment {
       }
       List<Claim> claims = hits.isEmpty() ? patiently(this::search) : List.of();
       if (hits.isEmpty() && (last == null || isWorthAnotherSignature())) {
-        send(last != null && last.is(Outcome.NO_ACCOUNT) ? List.of() : claims);
+        send(claims);
       }
     } catch (NoReceiptException | IOException | RuntimeException error) {
       failure = error;
+    } catch (InterruptedException interrupted) {
+      failure = new NoReceiptException.Unknown(order.signedBy().id());
+      throw interrupted;
     }
   }
 
@@ -208,15 +212,7 @@ final class Payment {
     var claims = new ArrayList<Claim>();
     for (var each : keys.entrySet()) {
       Book book = each.getKey();
-      BookCopy.Search search;
-      try {
-        search = search(book, each.getValue());
-      } catch (ForbiddenException closed) {
-        if (claimsWithoutFail()) {
-          throw closed;
-        }
-        continue;
-      }
+      BookCopy.Search search = search(book, each.getValue());
       for (Reference key : each.getValue()) {
         claims.add(new Claim(book.wallet, search.head(), key));
         var entry = Optional.ofNullable(search.used().get(key));
@@ -244,17 +240,10 @@ final class Payment {
     return book.copy.search(wanted);
   }
 
-  /** The ledger ends a hold once, so a resolver that has no book, or may not read it, can do without. */
-  private boolean claimsWithoutFail() {
-    Action action = order.action();
-    return action instanceof Action.Pay || action instanceof Action.Hold || action instanceof Action.Note;
-  }
-
   private boolean isWorthAnotherSignature() {
     boolean hasTime = cutOff.filter(it -> client.now().plus(Lifetimes.LEAST).isAfter(it)).isEmpty();
-    boolean lacksABook = last.is(Outcome.NO_ACCOUNT) && !claimsWithoutFail() && !last.transfer.order().claims().isEmpty();
     boolean hasExpiredEarly = last.failure instanceof NoReceiptException.Expired && cutOff.isPresent();
-    return hasTime && signatures < MOST_SIGNATURES && (last.is(Outcome.STALE_BOOK) || lacksABook || hasExpiredEarly);
+    return hasTime && signatures < MOST_SIGNATURES && (last.is(Outcome.STALE_BOOK) || hasExpiredEarly);
   }
 
   private void send(List<Claim> claims) throws InterruptedException {

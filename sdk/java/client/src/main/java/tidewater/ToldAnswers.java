@@ -5,8 +5,10 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -23,9 +25,12 @@ import java.util.regex.Pattern;
  */
 final class ToldAnswers {
   private static final Pattern LINE = Pattern.compile("([0-9a-f]{32}) ([0-9a-f]{64}) [0-9a-f]{8}");
+  private static final int LINE_BYTES = 107;
 
   private final Path file;
-  private volatile Map<Reference, Bytes> loaded;
+  private final Map<Reference, Bytes> ids = new ConcurrentHashMap<>();
+  /** Negative until the first reading. */
+  private volatile long readBytes = -1;
   private volatile boolean areFoldersSynced;
 
   ToldAnswers(Path file) {
@@ -43,10 +48,10 @@ final class ToldAnswers {
 
   /** They outlast a power cut. A key keeps its first answer. */
   void add(Map<Reference, Bytes> answers) throws IOException {
-    Map<Reference, Bytes> ids = ids();
+    Map<Reference, Bytes> known = ids();
     var text = new StringBuilder();
     // A line begins by ending any torn one before it.
-    answers.forEach((key, id) -> text.append(ids.containsKey(key) ? "" : "\n" + lineOf(key.bytes() + " " + id)));
+    answers.forEach((key, id) -> text.append(known.containsKey(key) ? "" : "\n" + lineOf(key.bytes() + " " + id)));
     if (text.isEmpty()) {
       return;
     }
@@ -64,28 +69,31 @@ final class ToldAnswers {
     answers.forEach(ids::putIfAbsent);
   }
 
+  /** Other processes append too, and nothing says when a loss has undone what they told. So each call looks. */
   private Map<Reference, Bytes> ids() throws IOException {
-    return loaded == null ? load() : loaded;
+    if (file.toFile().length() != readBytes) {
+      readOn();
+    }
+    return ids;
   }
 
   /** A file that cannot be read is an error, and not a sign that nothing was told. */
-  private synchronized Map<Reference, Bytes> load() throws IOException {
-    if (loaded != null) {
-      return loaded;
-    }
-    var ids = new ConcurrentHashMap<Reference, Bytes>();
-    try (var lines = Files.newBufferedReader(file, ISO_8859_1)) {
+  private synchronized void readOn() throws IOException {
+    try (var channel = FileChannel.open(file, READ)) {
+      long size = channel.size();
+      // The last line may have been half written, and a shorter file is another.
+      channel.position(size < readBytes ? 0 : Math.max(readBytes - LINE_BYTES, 0));
+      var lines = new BufferedReader(Channels.newReader(channel, ISO_8859_1));
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         var parts = LINE.matcher(line);
         if (parts.matches() && line.equals(lineOf(parts.group(1) + " " + parts.group(2)))) {
           ids.putIfAbsent(new Reference(Bytes.fromHex(parts.group(1))), Bytes.fromHex(parts.group(2)));
         }
       }
+      readBytes = size;
     } catch (NoSuchFileException noneYet) {
-      // The first answer makes it.
+      readBytes = 0;
     }
-    loaded = ids;
-    return ids;
   }
 
   /** Every folder on the way may be new. */

@@ -182,6 +182,19 @@ class BookTest extends NetworkTest {
     }
   }
 
+  /** Its own copy never had the lost entry, so that still fits. */
+  @Test
+  void soIsOneThatAnotherProcessHasToldThroughTheSameFolder() throws Exception {
+    Client own = client;
+    Outbox running = outbox("shared");
+    assertTrue(running.book(alice.address()).search(Reference.of("REJECTED")).isEmpty());
+    Order doomed = invoice(client, "REJECTED", TOO_MUCH).withDeadline(client.deadlineIn(Duration.ofSeconds(8)));
+    TransferId rejected = outbox("shared").submit(doomed, it -> it.signedBy(alice.signer())).id();
+    acceptLoss();
+    var error = assertThrows(NoReceiptException.ReferenceInUse.class, () -> running.submit(invoice(own, "REJECTED", 1), NEVER));
+    assertEquals(rejected, error.id());
+  }
+
   private void fillTheLogUpTo(long position) throws Exception {
     while (client.submit(client.order(bob, bob.address(), cents(1)).signedBy(bob.signer())).position() < position) {
       continue;

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -77,7 +79,14 @@ class RepeatsTest extends NetworkTest {
     assertTrue(outbox.submit(aliceToBob(1).order(), it -> it.signedBy(alice.signer())).isApplied());
     assertEquals(paid.id(), outbox.submit(before, it -> it.signedBy(alice.signer())).id());
     Transfer after = claimingByItsDeadline(aliceToBob(1).order()).signedBy(alice.signer());
-    assertEquals(Outcome.DUPLICATE_REFERENCE, client.submit(after).outcome());
+    assertEquals(Outcome.STALE_BOOK, client.submit(after).outcome());
+
+    // Its release called every rejection final, but cannot read this one, and so has told nobody.
+    Path old = Files.createDirectory(folder.resolve("old"));
+    String name = client.genesis().network() + "-" + alice.address() + "-" + after.order().reference().bytes() + ".0";
+    Files.writeString(old.resolve(name), after + "\n");
+    Order repeat = aliceToBob(1).order().withReference(after.order().reference());
+    assertTrue(new Outbox(client, old).submit(repeat, it -> it.signedBy(alice.signer())).isApplied());
   }
 
   /** A liar could make up a count of debits with it, in the place of a payment. */

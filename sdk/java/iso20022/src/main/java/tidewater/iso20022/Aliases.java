@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import tidewater.Address;
 import tidewater.Book;
 import tidewater.Outbox.Key;
+import tidewater.Reference;
 
 /**
  * Holds back a repeat that has gained or lost an id.
@@ -23,10 +24,26 @@ final class Aliases {
   private final EarlierPayments earlier;
   /** Empty for a rejection that an accepted loss has undone. */
   private final Map<Key, Optional<Precedent>> holders = new ConcurrentHashMap<>();
+  private final Map<Key, Book.Found> asked = new ConcurrentHashMap<>();
 
   Aliases(Books books, EarlierPayments earlier) {
     this.books = books;
     this.earlier = earlier;
+  }
+
+  /** Asks for the holders now, so that a whole group's come in one call. A payroll has them for every transaction. */
+  void lookAhead(Copy copy) throws IOException, InterruptedException {
+    if (copy.reference().isEmpty() || books.hasEntry(books.searched().get(0), Reference.of(copy.reference()))) {
+      return;
+    }
+    for (Alias alias : Alias.allOf(copy.ids(), copy.sum())) {
+      for (Address wallet : books.searched()) {
+        var key = new Key(wallet, alias.key(0));
+        if (!holders.containsKey(key) && !asked.containsKey(key) && books.hasEntry(wallet, key.key())) {
+          books.search(wallet, key.key()).ifPresent(it -> asked.put(key, it));
+        }
+      }
+    }
   }
 
   /** The keys that the transaction's order must claim. Throws CancellationException if it has a twin. */
@@ -67,7 +84,8 @@ final class Aliases {
 
   private boolean isTaken(Key key) throws IOException, InterruptedException {
     if (!holders.containsKey(key)) {
-      Optional<Book.Found> found = books.search(key.wallet(), key.key());
+      Book.Found early = asked.remove(key);
+      Optional<Book.Found> found = early == null ? books.search(key.wallet(), key.key()) : Optional.of(early);
       if (found.isPresent()) {
         holders.put(key, found.get().await().record().map(Precedent::of));
       }

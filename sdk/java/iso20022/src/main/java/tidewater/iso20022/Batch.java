@@ -41,6 +41,9 @@ record Batch(int atOnce) {
   interface Starter<T> {
     Settlement start(T item, Outbox.Group group)
         throws NoReceiptException, IOException, InterruptedException;
+
+    /** Comes before any of them is started. It may only save time. */
+    default void lookAhead(List<T> group) throws InterruptedException {}
   }
 
   /** Without it, every few transactions would wait out a dead network anew, for hours in all. */
@@ -48,10 +51,6 @@ record Batch(int atOnce) {
     private static final Status GAVE_UP = Status.pending("the network or the signer does not answer");
 
     private final AtomicInteger failuresInARow = new AtomicInteger();
-
-    <T> Starter<T> guard(Starter<T> starter) {
-      return (item, group) -> isOpen() ? Settlement.ended(GAVE_UP) : starter.start(item, group);
-    }
 
     Settlement guard(Settlement settlement) {
       return () -> isOpen() ? GAVE_UP : count(settlement);
@@ -119,7 +118,7 @@ record Batch(int atOnce) {
       for (int from = 0; from < items.size(); from += size) {
         List<T> group = items.subList(from, Math.min(from + size, items.size()));
         room.acquire(group.size());
-        Future<List<Settlement>> started = starters.submit(() -> start(outbox, group, breaker.guard(starter)));
+        Future<List<Settlement>> started = starters.submit(() -> start(outbox, group, starter, breaker));
         for (int place : IntStream.range(0, group.size()).toArray()) {
           endings.add(waiters.submit(() -> await(started, place, room, breaker)));
         }
@@ -135,12 +134,13 @@ record Batch(int atOnce) {
     }
   }
 
-  private static <T> List<Settlement> start(Outbox outbox, List<T> items, Starter<T> starter)
+  private static <T> List<Settlement> start(Outbox outbox, List<T> items, Starter<T> starter, Breaker breaker)
       throws InterruptedException {
+    starter.lookAhead(breaker.isOpen() ? List.of() : items);
     Outbox.Group group = outbox.group();
     var settlements = new ArrayList<Settlement>();
     for (T item : items) {
-      settlements.add(Settlement.of(() -> starter.start(item, group)));
+      settlements.add(breaker.isOpen() ? Settlement.ended(Breaker.GAVE_UP) : Settlement.of(() -> starter.start(item, group)));
     }
     try {
       group.start();

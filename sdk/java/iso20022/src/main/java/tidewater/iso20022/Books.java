@@ -55,6 +55,13 @@ final class Books {
     }
   }
 
+  /** A rejection that only this folder knows must stop other gateways too, even if this run pays nothing. */
+  void carryOver() throws IOException, InterruptedException {
+    for (Address wallet : claimed) {
+      Reading.patiently(bank.outbox().book(wallet)::carryOver);
+    }
+  }
+
   /**
    * Until a wallet's book is open, an older gateway can pay from it, and claims no alias. So this comes
    * before the {@link EarlierPayments} are read.
@@ -67,6 +74,10 @@ final class Books {
         bank.outbox().submit(note, it -> it.signedBy(wallet.signer()));
       }
     }
+  }
+
+  boolean hasEntry(Address wallet, Reference key) throws InterruptedException {
+    return bank.outbox().book(wallet).hasEntry(key);
   }
 
   Optional<Book.Found> search(Address wallet, Reference key) throws IOException, InterruptedException {
@@ -87,13 +98,9 @@ final class Books {
   private static Book.Found paidOrFirst(Book.Found first, Book.Found second) {
     return () -> {
       Book.Use one = first.await();
-      Book.Use other = isPayment(one) ? one : second.await();
-      return isPayment(other) ? other : one;
+      Book.Use other = one.isPaid() ? one : second.await();
+      return other.isPaid() ? other : one;
     };
-  }
-
-  private static boolean isPayment(Book.Use use) {
-    return use.isPaid() && Precedent.of(use.record().orElseThrow()).isPaid();
   }
 
   private Book.Use awaitOrSearchAgain(Book.Found found, Address wallet, Reference key) throws IOException, InterruptedException {

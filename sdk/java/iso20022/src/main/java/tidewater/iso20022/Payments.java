@@ -16,13 +16,14 @@ import tidewater.Outbox;
 import tidewater.Outcome;
 import tidewater.Receipt;
 import tidewater.Reference;
+import tidewater.TidewaterException;
 
 /**
  * Pays the transactions of one pacs.008. A transaction's UETR is its key in the bank's book, and only an
  * entry there gives a final status. To reject a transaction, the gateway sends a note under that key, and
  * the ledger decides between the note and any other gateway's payment.
  */
-final class Payments {
+final class Payments implements Batch.Starter<Payments.Item> {
   /** A transaction loses a race only when a key gets used, and it has few. */
   private static final int MOST_RACES = 8;
 
@@ -34,7 +35,7 @@ final class Payments {
   private final Clocks clocks;
 
   /** A sound transaction has conditions, and an invalid one a fault. */
-  private record Item(Copy copy, Conditions conditions, String fault) {
+  record Item(Copy copy, Conditions conditions, String fault) {
     static Item of(Part transaction) {
       try {
         Instruction it = Instruction.of(transaction);
@@ -65,6 +66,7 @@ final class Payments {
   /** The invalid ones come last, or they would use up the keys of their sound copies. */
   List<Status> settle(Batch batch) throws IOException, InterruptedException {
     books.catchUp();
+    books.carryOver();
     var statuses = new Status[items.size()];
     for (boolean isSound : List.of(true, false)) {
       var places = IntStream.range(0, items.size()).filter(it -> (items.get(it).fault == null) == isSound).boxed().toList();
@@ -74,13 +76,25 @@ final class Payments {
               places.stream().map(items::get).toList(),
               it -> it.copy.references().isEmpty() ? new Object() : it.copy.references(),
               it -> Alias.allOf(it.copy.ids(), it.copy.sum()),
-              this::start);
+              this);
       IntStream.range(0, places.size()).forEach(at -> statuses[places.get(at)] = ended.get(at));
     }
     return Arrays.asList(statuses);
   }
 
-  private Settlement start(Item item, Outbox.Group group) throws InterruptedException {
+  @Override
+  public void lookAhead(List<Item> group) throws InterruptedException {
+    try {
+      for (Item item : group) {
+        aliases.lookAhead(item.copy);
+      }
+    } catch (IOException | TidewaterException metAgainLater) {
+      // Each transaction reports what goes wrong for it.
+    }
+  }
+
+  @Override
+  public Settlement start(Item item, Outbox.Group group) throws InterruptedException {
     return untilNoRaceIsLost(item, Settlement.of(() -> attempt(item, group)))
         .orIfExpired(() -> untilNoRaceIsLost(item, alone(own -> attempt(item, own))));
   }

@@ -68,6 +68,24 @@ class BulkTest extends GatewayFixture {
   }
 
   @Test
+  void soDoThoseOfAPayrollWhoseAliasesAreAllTaken() throws Exception {
+    var reads = new AtomicInteger();
+    Endpoint own = network.genesis.endpoints().get(0);
+    int count = 256;
+    try (var proxy = new Liar(own, (path, answer) -> reads.addAndGet(path.contains("/records") ? 1 : 0))) {
+      String settings = "17.05\nvalidator.token = t\nvalidator.url = %s\nvalidator.member = %s";
+      for (int month = 0; month < 2; month++) {
+        var wages = new ArrayList<String>();
+        while (wages.size() < count) {
+          wages.add(inDollars().replace("INV-42", "WAGES-" + wages.size()));
+        }
+        assertEquals(Collections.nCopies(count, "ACSC NARR"), run(settings.formatted(proxy.url(), own.member()), wages));
+      }
+    }
+    assertTrue(reads.get() < count / 8, reads + " reads");
+  }
+
+  @Test
   void aSignerThatHasDiedIsNotAskedForEveryTransaction() throws Exception {
     var calls = new AtomicInteger();
     Batch.Starter<Integer> failing =

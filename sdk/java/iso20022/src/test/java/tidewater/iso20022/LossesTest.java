@@ -33,6 +33,15 @@ class LossesTest extends GatewayFixture {
   }
 
   @Test
+  void aRunThatOnlyRepeatsARejectionHasTheLedgerKeepItAgain() throws Exception {
+    var unlisted = List.of(inDollars().replace(BIC, "NOBANKXX"));
+    assertEquals(List.of("RJCT NARR"), run("17.05", unlisted));
+    acceptLoss(30);
+    assertEquals(List.of("RJCT NARR"), run("17.05", unlisted));
+    assertEquals(List.of("RJCT NARR"), run("17.05\noutbox = new\nbank.NOBANKXX = localnet/wallets/maria.key", unlisted));
+  }
+
+  @Test
   void whatGotAm05IsNotPaidOnceItsUetrIsFreeAgain() throws Exception {
     var mistaken = List.of(transaction(UETR).replace("25.00", "26.00"));
     run("17.05", List.of(transaction(UETR)));

@@ -47,6 +47,13 @@ class ReleasesTest extends GatewayFixture {
     for (String outbox : List.of("gateway", "gateway", "empty")) {
       assertEquals(answers, run(WILLING + outbox, "out.xml", "old.xml"), outbox);
     }
+    for (int at = 0; at < answers.size(); at++) {
+      String uetr = report.getTxInfAndSts().get(at).getOrgnlUETR();
+      if (uetr != null && !answers.get(at).endsWith("AM05")) {
+        var use = new Outbox(client, folder.resolve("cancels")).cancel(alice, Reference.of(uetr));
+        assertEquals(answers.get(at).startsWith("ACSC"), use.isPaid(), answers.get(at));
+      }
+    }
     List<String> twins = paidOnesWithoutTheirUetrsAndInAscii(answers);
     assertEquals(Collections.nCopies(twins.size(), "PDNG NARR"), run(WILLING + "empty", twins));
 
