@@ -8,7 +8,8 @@
 
 **What would not do.** The prover could wait for one more block before it writes the file. But that block may be the last, and its date is again before the file's arrival.
 
-**Fix.** The limit is 60 s later. That is the time for which every client may take the word of retired keys anyway (K3), so a kept proof is now as safe as a live answer, and no safer.
+**Fix.** The limit is 60 s later. That is the time for which a client may take the word of retired keys anyway (K3). Keys that sign so soon were copied while in use, and could have forged the same file a minute earlier.
+We first called that as safe as a live answer. A review showed that it is a little weaker, since one honest validator ends K3's minute early, and not this one. The threat model says so.
 What those keys date after their last block is still forged. A refusal names the latest time that would have counted.
 
 **Test.** `a_proof_outlasts_its_signers_only_if_it_was_received_before_they_retired`.
