@@ -14,6 +14,7 @@ from ._accounts import Accounts
 from ._book_cache import BookCache, Extent
 from ._book_entries import Entry, first_head, rank
 from ._book_reads import BookReads
+from ._forks import in_each_process
 from .errors import Unavailable
 from .proofs import BookStatus
 
@@ -32,14 +33,17 @@ class Book:
         self._accounts, self._wallet, self._since_us = accounts, wallet, since_us
         self._empty = Extent(first_head(accounts.roster.epochs.genesis.network, wallet).hex())
         self._cache, self._is_loaded = BookCache(path), False
-        # Held for a whole reading. The other is held only to look at the copy, or to change it.
-        self._reading, self._lock = threading.Lock(), threading.Lock()
+        in_each_process(self, Book._make_locks)
         self._extent, self._words = self._empty, dict[bytes, int]()
         # The monotonic time at which the head was asked for.
         self._read_at = -math.inf
         self._failed_at, self._failure = -math.inf, ""
         # By key, when an order of this process ended that the copy has yet to show.
         self._expected: dict[bytes, float] = {}
+
+    def _make_locks(self) -> None:
+        # Held for a whole reading. The other is held only to look at the copy, or to change it.
+        self._reading, self._lock = threading.Lock(), threading.Lock()
 
     def search(self, key: bytes, after: float = -math.inf) -> Entry | bytes:
         """The key's entry, or else the head to claim. Both are from `after` that monotonic time."""

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+from ._forks import in_each_process
 from .errors import TidewaterError
 
 # The ledger may be this far ahead when every clock is as good as it needs to be.
@@ -22,11 +23,14 @@ _MOST_GUESSED_S = 30
 
 class LedgerClock:
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        in_each_process(self, LedgerClock._make_locks)
         # A block time that f+1 members have signed, and when we got it.
         self._signed = (0.0, time.monotonic())
         # The greatest lead that has been suggested since the last reading.
         self._hinted_lead_s, self._next_read_at = 0.0, time.monotonic()
+
+    def _make_locks(self) -> None:
+        self._lock = threading.Lock()
 
     def estimate_s(self, most_added_s: float = math.inf) -> float:
         """While the ledger is ahead of the clocks, its time runs at half speed."""

@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ._address import address, address_bytes
 from ._codec import uint
+from ._forks import in_each_process
 from .epochs import Epochs
 from .transfer import Signer
 
@@ -51,10 +52,13 @@ class Passes:
         """Whether a quorum has ever said that our newest epoch goes on."""
         self._signers: dict[str, Signer] = {}
         self._tried_s: dict[str, float] = {}
-        self._renewing = threading.Lock()
+        in_each_process(self, Passes._make_locks)
         self._renewals: dict[str, threading.Thread] = {}
         # By wallet: the expiry in seconds, and the pass.
         self._held: dict[str, tuple[float, str]] = {}
+
+    def _make_locks(self) -> None:
+        self._renewing = threading.Lock()
 
     def add(self, text: str) -> None:
         if not (parts := _PASS.fullmatch(text.strip().lower())):

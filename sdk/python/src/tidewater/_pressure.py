@@ -5,6 +5,7 @@ import threading
 import time
 from weakref import WeakKeyDictionary
 
+from ._forks import in_each_process
 from .endpoint import Connection
 
 # A validator may lie, so it is left alone for no longer than this.
@@ -17,11 +18,14 @@ _PATIENCE_S, _STALL_S = 15.0, 5.0
 
 class Pressure:
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        in_each_process(self, Pressure._make_locks)
         self._busy_until: WeakKeyDictionary[Connection, float] = WeakKeyDictionary()
         self._repeats, self._counted_at = float(_MOST_REPEATS), time.monotonic()
         # The first and the latest of the receipts that have come without a stall between them.
         self._served_since = self._served_at = -math.inf
+
+    def _make_locks(self) -> None:
+        self._lock = threading.Lock()
 
     def note_receipt(self) -> None:
         with self._lock:

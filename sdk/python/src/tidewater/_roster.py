@@ -15,6 +15,7 @@ from ._address import canonical
 from ._clock import LedgerClock
 from ._codec import Json, uint, untrusted
 from ._dissent import Dissent
+from ._forks import in_each_process
 from ._passes import Passes
 from ._pressure import Pressure
 from .committee import Committee
@@ -58,7 +59,7 @@ class Roster:
         if len(self._listed) < len(endpoints):
             raise ValueError("list no member twice")
         self._seeds = [Connection(Endpoint("", url, authority=authority)) for url in seeds]
-        self._lock, self._refreshing = threading.RLock(), threading.Lock()
+        in_each_process(self, Roster._make_locks)
         self.passes = Passes(epochs)
         self.pressure = Pressure()
         self.clock = LedgerClock()
@@ -66,6 +67,9 @@ class Roster:
         self._dissent = Dissent(0, 0)
         self._seated: Chain | None = None
         self._refreshed_at, self._refresh_after_s = 0.0, 0
+
+    def _make_locks(self) -> None:
+        self._lock, self._refreshing = threading.RLock(), threading.Lock()
 
     def line(self) -> list[Connection]:
         """The members of the newest known epoch. There is at least one."""

@@ -11,6 +11,7 @@ from hashlib import sha256
 from pathlib import Path
 
 from ._durable import sync_folder
+from ._forks import in_each_process
 
 _LINE = re.compile(rb"(?m)^(([0-9a-f]{32}) ([0-9a-f]{64})) ([0-9a-f]{8})$")
 
@@ -19,9 +20,13 @@ class Told:
     def __init__(self, path: Path) -> None:
         self.ids: dict[bytes, bytes] = {}
         """By key, the transfer that was told as its answer. Only added to."""
-        self._path, self._lock = path, threading.Lock()
+        self._path = path
+        in_each_process(self, Told._make_locks)
         # The file's identity and size when it was last read.
         self._seen = (0, 0)
+
+    def _make_locks(self) -> None:
+        self._lock = threading.Lock()
 
     def read(self) -> None:
         """Takes in what other processes have added."""

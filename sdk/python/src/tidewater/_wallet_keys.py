@@ -9,6 +9,7 @@ from datetime import timedelta
 from pathlib import Path
 
 from ._book import Book
+from ._forks import in_each_process
 from ._old_orders import OldOrders
 from ._told import Told
 from ._used import Used, look_up
@@ -30,10 +31,13 @@ class WalletKeys:
         self.told = Told(folder / f"books/{name}.told")
         self._old = OldOrders(folder, client.genesis.network, wallet)
         self._old_are_read = folder / f"books/{name}.carried"
-        self._carrying = threading.Lock()
+        in_each_process(self, WalletKeys._make_locks)
         # What was so when the book last had every answer, and when to look again if it had not.
         self._carried: tuple[int, int] | None = None
         self._retry_at = math.inf
+
+    def _make_locks(self) -> None:
+        self._carrying = threading.Lock()
 
     def folders_answer(self, key: bytes) -> Used | None:
         if (old := self._old.latest(key)) and (used := old.final_answer(self._client)):

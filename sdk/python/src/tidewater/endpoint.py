@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 import urllib3
 
 from ._codec import Json
+from ._forks import in_each_process
 from ._timely import POOL_CLASSES
 from .errors import Unavailable
 
@@ -78,8 +79,11 @@ class Connection:
         self._has_moved = False
         # The former URL that answered last, and until when it is tried first.
         self._detour = ("", time.monotonic())
+        in_each_process(self, Connection._make_pool)
+
+    def _make_pool(self) -> None:
         self._pool = urllib3.PoolManager(
-            ca_certs=endpoint.authority,
+            ca_certs=self.endpoint.authority,
             retries=False,
             maxsize=_KEPT_CONNECTIONS,
         )
@@ -117,11 +121,13 @@ class Connection:
     def lines(self, path: str) -> Iterator[Json]:
         """A stream of JSON lines. It fails if a line is long in coming."""
         with self._open(path, None, _READ_TIMEOUT_S) as response:
-            rest, due = b"", time.monotonic() + _READ_TIMEOUT_S
+            rest, due, pool = b"", time.monotonic() + _READ_TIMEOUT_S, self._pool
             while chunk := response.read1(_CHUNK_BYTES):
                 *whole, rest = (rest + chunk).split(b"\n")
                 for line in whole:
                     yield _parse(line)
+                    if pool is not self._pool:
+                        raise CallFailed("the stream belongs to the process before the fork")
                     due = time.monotonic() + _READ_TIMEOUT_S
                 _check_progress(len(rest), due)
 

@@ -13,6 +13,7 @@ from time import monotonic, time
 
 from ._codec import Json, exactly, text, uint, unhex, untrusted
 from ._durable import sync_folder
+from ._forks import in_each_process
 from .committee import Committee
 from .configuration import ADDITION, encode_members, encode_results, encode_rules
 from .errors import Forgery, HandoversNotSaved, InvalidProof
@@ -127,9 +128,7 @@ class Epochs:
         files = [Path(file)] if file else genesis.handovers_files
         self._file = files[-1] if files else None
         self._trusted, self._is_saved = trusted_handover, True
-        self._lock = threading.Lock()
-        self.fetching = threading.Lock()
-        """Held while handovers are fetched, since they are large."""
+        in_each_process(self, Epochs._make_locks)
         self._newest_height = 0, monotonic()
         self._evidence: Json = None
         self.chain = Chain(genesis.committee)
@@ -141,6 +140,11 @@ class Epochs:
         self._seated: Chain | None = None
         # Oldest first, with the time at which the first client replaced it.
         self._replaced: list[tuple[Chain, float]] = []
+
+    def _make_locks(self) -> None:
+        self._lock = threading.Lock()
+        self.fetching = threading.Lock()
+        """Held while handovers are fetched, since they are large."""
         self._seating = threading.Lock()
 
     def seat_newest(self, own: Chain | None) -> tuple[Chain, Chain | None]:
