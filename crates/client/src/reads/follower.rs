@@ -8,6 +8,7 @@ use futures_util::stream::{self, BoxStream};
 use tidewater_protocol::{BlockDigest, Position, Timestamp};
 use tidewater_rpc::LogRecord;
 
+use super::rotation::Rotation;
 use crate::error::Denials;
 use crate::validator::Pages;
 use crate::waits::{LONG_SILENCE, RETRY_DELAY};
@@ -54,7 +55,13 @@ pub struct Follower {
 
 impl Follower {
     pub(super) fn new(client: Client, bookmark: Bookmark) -> Self {
-        let reader = Reader { client, bookmark, turn: 0, source: None, heard: Instant::now() };
+        let reader = Reader {
+            client,
+            bookmark,
+            rotation: Rotation::default(),
+            source: None,
+            heard: Instant::now(),
+        };
         let pages = stream::unfold(reader, async |mut it| Some((it.next().await, it)));
         Self { bookmark, pages: pages.boxed() }
     }
@@ -91,7 +98,7 @@ impl Follower {
 struct Reader {
     client: Client,
     bookmark: Bookmark,
-    turn: usize,
+    rotation: Rotation,
     source: Option<Source>,
     /// When a validator last showed that the log leads to the bookmark.
     heard: Instant,
@@ -173,7 +180,11 @@ impl Reader {
             }
             (source.position, self.bookmark, self.heard) = (end.position, end, Instant::now());
             self.source = source.pace.keeps_up(&records, waited, now + waited).then_some(source);
-            if !records.is_empty() {
+            if let Some(first) = records.first() {
+                let age = (now + waited).since(first.timestamp);
+                if self.rotation.returns_after_page(&self.client, end.position, age) {
+                    self.source = None;
+                }
                 return Ok(records);
             }
         }
@@ -192,9 +203,7 @@ impl Reader {
     }
 
     async fn open_next(&mut self) -> Result<Source, ReadError> {
-        let validators = self.client.validators();
-        let validator = validators[self.turn % validators.len()].clone();
-        self.turn = self.turn.wrapping_add(1);
+        let validator = self.rotation.next(&self.client.validators());
         let Bookmark { position, block } = self.bookmark;
         let position = Position(position.0.saturating_sub(block.is_some().into()));
         let pages = validator.open_log(position, true).await?;

@@ -10,6 +10,7 @@ mod governance;
 mod hedged;
 mod history;
 mod race;
+mod rotation;
 mod wallet_follower;
 
 use std::sync::Arc;

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
-use tidewater_client::{Answer, Checkpoint, LogRecord, ReadError, StatementPage};
+use tidewater_client::{Answer, Checkpoint, LogRecord, NodeStatus, ReadError, StatementPage};
 use tidewater_protocol::{Currency, Position};
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
 
 use crate::accounts::validator;
 use crate::receipts::telling;
-use crate::script::{Script, client_of, is_believed, payment};
+use crate::script::{Script, client_of, is_believed, payment, payment_at, status};
 
 /// Less than any timeout for one page.
 const DRIP: Duration = Duration::from_secs(2);
@@ -94,6 +94,36 @@ async fn a_follower_leaves_a_validator_that_drips_the_log() {
     }
     assert_eq!(pages.concat(), log);
     assert!(pages.len() < log.len(), "the liar gave every page");
+}
+
+/// The substitute is quick, and has a long log, so nothing else makes the follower leave it.
+#[tokio::test]
+async fn a_follower_comes_back_to_its_preferred_validator_after_each_failure() {
+    let keys = TestNetwork::new(4);
+    // No record is late.
+    let time = (SystemTime::now() + Duration::from_secs(3600)).into();
+    let log = Vec::from_iter((0..600).map(|position| payment_at(&keys, position, time)));
+    let turns = Arc::new(AtomicUsize::new(0));
+    let counted = turns.clone();
+    let well = NodeStatus { log_length: Position(600), ..status(&keys, 1) };
+    let preferred = Script::default().always("GetStatus", proto::NodeStatus::from(well)).on(
+        "FollowLog",
+        move |_: proto::FollowLogRequest| {
+            counted.fetch_add(1, Ordering::Relaxed);
+            Vec::<proto::LogPage>::new()
+        },
+    );
+    let pages = move |asked: proto::FollowLogRequest| {
+        let rest = log[asked.from_position as usize..].iter();
+        rest.map(|it| proto::LogPage::from(vec![it.clone()])).collect()
+    };
+    let substitute = Script::default().slowly("FollowLog", Duration::from_millis(100), pages);
+    let mut follower = client_of(&keys, [preferred, substitute]).await.follow(Position(0));
+    while turns.load(Ordering::Relaxed) < 3 {
+        let position = follower.position();
+        assert!(position < Position(599), "it has stayed with the substitute");
+        assert_eq!(follower.next().await[0].position, position);
+    }
 }
 
 #[tokio::test]
