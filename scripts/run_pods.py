@@ -69,7 +69,12 @@ def found_network() -> tuple[Sources, str]:
     sources = {name: {it: Path(it).read_text() for it in names} for name, names in files.items()}
     settings = OBJECTS["ConfigMap", "validator"]["data"]
     sources["validator"] = {name: localize("validator", text) for name, text in settings.items()}
+    credential = json.loads(tidewater("--json credential connector"))
+    sources["validator"]["node.toml"] += credential["settings"]
+    (member,) = json.loads(Path("genesis.json").read_text())["validators"]
     sources["connector-settings"] = {
+        "TIDEWATER_VALIDATOR": member["governance_key"],
+        "TIDEWATER_TOKEN": credential["token"],
         "TIDEWATER_API_TOKEN": TOKEN,
         "TIDEWATER_PASS": tidewater("pass --genesis genesis.json --member governance.key"),
         "TIDEWATER_AUTHORITY": str(Path("tls.crt").resolve()),

@@ -29,10 +29,12 @@ spec:
             - --key=/etc/tidewater/keys/treasury.key
             - --listen=0.0.0.0:7500
             - --allow-plaintext
+          # With TIDEWATER_VALIDATOR and TIDEWATER_TOKEN, or the feed reads only 4,000 records a second.
           envFrom:
             - secretRef: { name: connector-settings }
           resources:
             requests: { cpu: "1", memory: 1Gi }
+          # Not /ready: a feed that is behind must not stop payments, nor the calls that mend it.
           readinessProbe:
             httpGet: { path: /v1/openapi.json, port: 7500 }
           volumeMounts:
@@ -72,3 +74,6 @@ spec:
       from:
         - podSelector:
             matchLabels: { tidewater-client: "true" }
+        # For /metrics. Every call of the API needs the token.
+        - namespaceSelector:
+            matchLabels: { kubernetes.io/metadata.name: monitoring }

@@ -21,6 +21,8 @@ data:
     [api]
     listen = "0.0.0.0:7400"
     tls = { certificate = "/etc/tidewater/tls/tls.crt", key = "/etc/tidewater/tls/tls.key" }
+
+    # Add what `tidewater credential connector` prints here.
 ---
 apiVersion: apps/v1
 kind: StatefulSet

@@ -733,3 +733,8 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [books-4: `cancel` called an earlier gateway's rejection paid](books-4-an-old-gateways-rejection.md)
 - [books-8: an old order that met an open book was taken for a rejection](books-8-an-old-order-meets-an-open-book.md)
 - [books-9: a running Java outbox paid what its folder had called rejected](books-9-a-rejection-that-another-process-told.md)
+- [wild-2: the connector's feed fell behind, and its status said 200](wild-2-a-slow-feed-counted-as-healthy.md)
+- [wild-3: a follower tried every other validator before its own again](wild-3-a-follower-did-not-come-back.md)
+- [wild-4, -7, -8, -11, -12: the connector assumed too much of its way to PostgreSQL](wild-4-connections-were-taken-to-be-usable.md)
+- [wild-5, -6, -13: the connector lacked the validator's care as a process](wild-5-only-the-validator-had-a-service-s-care.md)
+- [wild-9: forked Python workers read each other's answers](wild-9-forked-workers-shared-sockets.md)

@@ -17,6 +17,7 @@ mod http2;
 mod metered;
 mod oversized;
 mod permission;
+mod plain;
 mod server;
 mod service;
 mod session;
@@ -28,7 +29,8 @@ pub use backend::{Backend, ClientId, Unavailable};
 pub use config::{ApiConfig, Credential, Limits, TlsFiles};
 pub use http::json;
 pub use permission::is_on_loopback;
-pub use server::{BindError, Server};
+pub use plain::PlainServer;
+pub use server::{BindError, Server, listen};
 pub use session::Answers;
 pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage,

@@ -38,7 +38,7 @@ const LINGER_TIME: Duration = Duration::from_secs(20);
 const MAX_LINGER_BYTES: u64 = 32 << 20;
 /// Connections that wait to be accepted. The kernel drops more, and their clients try again only after seconds.
 const BACKLOG: u32 = 4_096;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Why the API could not start.
 #[derive(Debug, thiserror::Error)]
@@ -144,7 +144,8 @@ impl Server {
     }
 }
 
-fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+/// Takes a port, with room for many connections that come at once.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
@@ -238,7 +239,7 @@ async fn linger(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<u
 }
 
 /// Only the time for which a piece is waited for counts, and not the server's own pacing.
-fn impatient(body: Incoming) -> Body {
+pub(crate) fn impatient(body: Incoming) -> Body {
     Body::from_stream(stream::try_unfold(Body::new(body).into_data_stream(), async |mut pieces| {
         let piece = tokio::time::timeout(BODY_TIMEOUT, pieces.try_next()).await;
         let piece = piece.or(Err("the request's body has stood still"))??;

@@ -1,5 +1,6 @@
 //! The options by which a command finds its network.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -133,6 +134,7 @@ pub struct Connection {
     url: Option<String>,
     /// A bearer token for that validator. It needs the governance key, or --url.
     #[arg(long, env = "TIDEWATER_TOKEN", requires = "validator", hide_env_values = true)]
+    #[arg(value_parser = trimmed)]
     token: Option<String>,
     /// From `tidewater pass`, to read the log, or a wallet whose key file is not given.
     #[arg(long, env = "TIDEWATER_PASS", hide_env_values = true)]
@@ -147,6 +149,11 @@ enum Member {
     Key(PublicKey),
     /// It passes to another firm when a member with a lower one leaves.
     Index(ValidatorIndex),
+}
+
+/// A secret that was made from a file often ends in a line break.
+pub fn trimmed(text: &str) -> Result<String, Infallible> {
+    Ok(text.trim().into())
 }
 
 fn parse_member(text: &str) -> Result<Member, String> {

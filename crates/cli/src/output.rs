@@ -113,15 +113,6 @@ pub fn note(text: impl Display) {
     let _ = write!(io::stderr(), "{text}");
 }
 
-/// For a command that runs on, and waits out failures.
-pub fn show_warnings() {
-    tracing_subscriber::fmt()
-        .with_env_filter("warn")
-        .with_writer(io::stderr)
-        .with_ansi(false)
-        .init();
-}
-
 pub fn date(timestamp: Timestamp) -> impl Display {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(timestamp.0).min(LAST_DATE))
 }

@@ -10,6 +10,8 @@ use crate::FeedError;
 
 /// A feed that has failed for so long stands still. Validators recover well within it.
 const LASTING: Duration = Duration::from_secs(20);
+/// A feed with a longer lag is behind.
+const MAX_LAG: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Condition {
@@ -24,6 +26,10 @@ struct Troubles {
     /// Since when the feed has failed, and why it last did.
     feed: Option<(Instant, String)>,
     webhook: Option<String>,
+    /// As last measured, if that has worked.
+    lag: Option<Duration>,
+    /// Since when it has been behind, and by how much it last was.
+    behind: Option<(Instant, Duration)>,
 }
 
 impl Condition {
@@ -52,6 +58,43 @@ impl Condition {
             troubles.undone = Some(error.to_string());
         }
         _ = self.has_looked.set(());
+    }
+
+    pub fn note_lag(&self, lag: Option<Duration>) {
+        let mut troubles = self.troubles();
+        troubles.lag = lag;
+        match lag {
+            Some(lag) if lag > MAX_LAG => {
+                troubles.behind.get_or_insert((Instant::now(), lag)).1 = lag
+            }
+            Some(_) => troubles.behind = None,
+            None => {}
+        }
+        drop(troubles);
+        if let Err(why) = self.check_lag() {
+            tracing::warn!("{why}");
+        }
+    }
+
+    pub fn lag(&self) -> Option<Duration> {
+        self.troubles().lag
+    }
+
+    /// Whether the feed is known not to be behind.
+    pub fn is_current(&self) -> bool {
+        self.lag().is_some_and(|it| it <= MAX_LAG)
+    }
+
+    /// Fails while the feed stays behind.
+    pub fn check_lag(&self) -> Result<(), String> {
+        let behind = self.troubles().behind.filter(|it| it.0.elapsed() > LASTING);
+        behind.map_or(Ok(()), |(_, lag)| {
+            Err(format!(
+                "the feed is {} s behind the ledger. If that does not shrink, check the database, and \
+                give --validator and --token: without a credential it reads about 4,000 records a second",
+                lag.as_secs()
+            ))
+        })
     }
 
     pub fn note_webhook(&self, failure: Option<String>) {

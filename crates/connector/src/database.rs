@@ -1,19 +1,17 @@
 //! SQLite or PostgreSQL, with the same SQL. Every value is a parameter, and never part of the text.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, TryFutureExt};
-use sqlx::any::{AnyArguments, AnyPoolOptions, AnyRow};
+use sqlx::any::{AnyArguments, AnyRow};
 use sqlx::query::Query;
-use sqlx::{
-    Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Executor, Row, Transaction, query,
-    raw_sql,
-};
+use sqlx::{Any, AnyConnection, AssertSqlSafe, Row, Transaction, query, raw_sql};
 use tidewater_protocol::{Digest, NetworkId, Position};
 
+use crate::pool::Pool;
 use crate::schema::ownership;
 use crate::stamps::Origin;
 use crate::{RETRY_DELAY, database_url, stamps};
@@ -22,8 +20,9 @@ use crate::{RETRY_DELAY, database_url, stamps};
 const ROWS_AT_ONCE: usize = 512;
 /// How long a statement may take. A host that has lost power closes no connection.
 const TIMEOUT: Duration = Duration::from_secs(15);
-/// PostgreSQL's codes for a lock that is taken, and for a table that has not got its key yet.
-const IN_USE: [&str; 2] = ["55P03", "42803"];
+/// PostgreSQL's codes for a lock that is taken, a table that has not got its key yet, a standby, too many
+/// connections, a lost connection, and a server that is stopping, has crashed or is starting.
+const PASSING: [&str; 8] = ["55P03", "42803", "25006", "53300", "08006", "57P01", "57P02", "57P03"];
 
 /// A question to the database.
 pub(crate) trait InTime<'a, T>:
@@ -66,6 +65,19 @@ pub enum StoreError {
     /// Its URL, or a variable, asks for something that would not be done.
     #[error("cannot use the database's URL: {0}")]
     Url(String),
+    /// Other clients would get its prepared statements and its settings.
+    #[error(
+        "a pooler in transaction or statement mode shares the database's sessions among its clients; \
+        give the connector a pool in session mode, or PostgreSQL's own address"
+    )]
+    Pooler,
+    /// The TLS library is stricter than PostgreSQL's own client.
+    #[error(
+        "cannot use the database's certificate: {0}. It must be of X.509 version 3, even unchecked, and \
+        OpenSSL before 3.2 makes version 1 unless given an extension. For verify-full it must also have \
+        the host as a subjectAltName, be no authority itself, and come from one that is trusted"
+    )]
+    Certificate(String),
     /// SQLite would mix this write-ahead log with a file that has been replaced.
     #[error(
         "{} is left from another state of the database; if you have restored that from a backup, \
@@ -84,18 +96,47 @@ pub enum StoreError {
 /// A connector's database. Clones share its connections.
 #[derive(Clone)]
 pub struct Store {
-    pub(crate) readers: AnyPool,
-    /// SQLite gets only one, since a second would poll for its lock.
-    pub(crate) writers: AnyPool,
+    pub(crate) readers: Pool,
+    pub(crate) writers: Pool,
     pub(crate) is_sqlite: bool,
     /// The hash of where it is now.
     pub(crate) place: Digest,
 }
 
+impl StoreError {
+    /// Whether the server is down, full, a standby, locked or being restored.
+    fn may_pass(&self) -> bool {
+        use io::ErrorKind::{InvalidData, InvalidInput, PermissionDenied};
+        match self {
+            Self::Database(sqlx::Error::PoolTimedOut) => true,
+            Self::Database(sqlx::Error::Io(error)) => {
+                !matches!(error.kind(), InvalidData | InvalidInput | PermissionDenied)
+            }
+            Self::Database(sqlx::Error::Database(error)) => {
+                error.code().is_some_and(|it| PASSING.contains(&&*it))
+            }
+            _ => false,
+        }
+    }
+}
+
 impl Store {
+    /// How many connections it has at most, by default.
+    pub const CONNECTIONS: NonZeroU32 = NonZeroU32::new(10).expect("it is not zero");
+
     /// Opens the database at a `sqlite:` or `postgres:` URL. The feed of a new one begins at `first`.
     pub async fn open(
         url: &str,
+        network: NetworkId,
+        first: impl Into<Option<Position>>,
+    ) -> Result<Self, StoreError> {
+        Self::open_with(url, Self::CONNECTIONS, network, first).await
+    }
+
+    /// The same, with at most so many connections. It waits for a PostgreSQL that cannot be used just now.
+    pub async fn open_with(
+        url: &str,
+        connections: NonZeroU32,
         network: NetworkId,
         first: impl Into<Option<Position>>,
     ) -> Result<Self, StoreError> {
@@ -109,47 +150,36 @@ impl Store {
         } else {
             database_url::check_postgres(url)
         }?;
-        let mut options = AnyPoolOptions::new().acquire_timeout(TIMEOUT).test_before_acquire(false);
-        if !is_sqlite {
-            options = options
-                .after_connect(|it, _| {
-                    it.execute(include_str!("postgres.sql")).map_ok(drop).boxed()
-                })
-                // The server may have restarted. A connection in steady use is spared that round trip.
-                .before_acquire(|it, age| match age.idle_for < RETRY_DELAY {
-                    true => async { Ok(true) }.boxed(),
-                    false => it.ping().within(RETRY_DELAY).map_ok(|()| true).boxed(),
-                })
-                // A silent connection would keep its place in the pool for ever.
-                .after_release(|it, _| it.ping().in_time().map_ok(|()| true).boxed());
-        }
-        let readers = options.clone().connect(url).await?;
-        let mut writers = readers.clone();
+        let (size, first) = (connections.get(), first.into());
         if is_sqlite {
-            writers = options
-                .max_connections(1)
-                .idle_timeout(None)
-                .max_lifetime(None)
-                .connect(url)
-                .await?;
+            let readers = Pool::sqlite_readers(url, size).await?;
+            let writers = Pool::sqlite_writer(url).await?;
             // The journal's mode is kept in the file.
             ownership::check(&mut *writers.acquire().await?).await?;
             raw_sql(include_str!("sqlite.sql")).execute(&writers).await?;
+            let store = Self { readers, writers, is_sqlite, place };
+            store.migrate(network, first).await?;
+            // The next change then begins the log anew, with a stamp. A full disk must still be read.
+            _ = raw_sql("PRAGMA wal_checkpoint").execute(&store.writers).await;
+            return Ok(store);
         }
-        let (store, first) = (Self { readers, writers, is_sqlite, place }, first.into());
         loop {
-            match store.migrate(network, first).await {
-                Err(StoreError::Database(sqlx::Error::Database(error)))
-                    if error.code().is_some_and(|it| IN_USE.contains(&&*it)) =>
+            let opening = async {
+                let pool = Pool::postgres(url, size).await?;
+                let store = Self { readers: pool.clone(), writers: pool, is_sqlite, place };
+                store.migrate(network, first).await.map(|()| store)
+            };
+            match opening.await {
+                // The driver passes on only the TLS library's text.
+                Err(StoreError::Database(error))
+                    if error.to_string().contains("peer certificate") =>
                 {
-                    tracing::warn!(%error, "waiting for a database that is locked, or being restored");
+                    return Err(StoreError::Certificate(error.to_string()));
                 }
-                // The next change then begins the log anew, with a stamp. A full disk must still be read.
-                Ok(()) if is_sqlite => {
-                    _ = raw_sql("PRAGMA wal_checkpoint").execute(&store.writers).await;
-                    return Ok(store);
+                Err(error) if error.may_pass() => {
+                    tracing::warn!(%error, "waiting for the database")
                 }
-                ending => return ending.map(|()| store),
+                ending => return ending,
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }

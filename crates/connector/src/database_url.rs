@@ -36,8 +36,9 @@ const HARMLESS: &[&str] = &[
     "keepalives_interval",
     "keepalives_count",
     "tcp_user_timeout",
-    "target_session_attrs",
 ];
+/// The values of `target_session_attrs` that the [pool](crate::pool) meets.
+const WRITABLE: &[&str] = &["any", "primary", "read-write"];
 /// With these, PostgreSQL's own client protects a connection. The driver does not read them.
 const IGNORED_VARIABLES: &[&str] = &[
     "PGCHANNELBINDING",
@@ -65,7 +66,13 @@ pub(crate) fn check_postgres(text: &str) -> Result<(Digest, String), StoreError>
     let is_known = |key: &str| {
         [AUTHORITY, OBEYED, HARMLESS].concat().contains(&key) || key.starts_with("options[")
     };
-    let parameters = url.query_pairs().into_owned().filter(|it| !is_known(&it.0));
+    let session = |it: &(String, String)| it.0 == "target_session_attrs";
+    if url.query_pairs().into_owned().any(|it| session(&it) && !WRITABLE.contains(&&*it.1)) {
+        return Err(StoreError::Url(
+            "target_session_attrs must allow a server that takes writes".into(),
+        ));
+    }
+    let parameters = url.query_pairs().into_owned().filter(|it| !is_known(&it.0) && !session(it));
     let variables =
         std::env::vars_os().filter_map(|it| it.0.into_string().ok().zip(it.1.into_string().ok()));
     let mut ignored = parameters.chain(variables.filter(|it| IGNORED_VARIABLES.contains(&&*it.0)));

@@ -19,12 +19,14 @@ mod group;
 mod grouped;
 mod halts;
 mod keys;
+mod lag;
 mod memory;
 mod movement;
 mod other_books;
 mod payee;
 mod payer;
 mod payment;
+mod pool;
 mod recheck;
 mod refiling;
 mod schema;
@@ -39,7 +41,8 @@ mod webhook;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::serve::ListenerExt;
+use rustix::process::{Resource, getrlimit};
+use tidewater_api::PlainServer;
 use tidewater_client::ReadError;
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
@@ -59,6 +62,10 @@ pub use webhook::{Webhook, WebhookError};
 
 /// The pause before the database or a webhook is tried again.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The most callers' connections. They also get at most half of the open files.
+const MAX_CONNECTIONS: usize = 16_384;
+/// After so long an idle connection is closed. Usual clients and proxies close theirs sooner.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Why a connector has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -66,9 +73,6 @@ pub enum Stopped {
     /// The validators want a member's pass, or another one.
     #[error("cannot follow the log: {0}")]
     Forbidden(ReadError),
-    /// Its port has failed.
-    #[error("cannot serve the API: {0}")]
-    Port(std::io::Error),
 }
 
 /// A connector that is ready to run.
@@ -100,7 +104,12 @@ impl Connector {
         let feed =
             feed::Feed { payer: &self.payer, store, watchlist: &self.watchlist, condition, filed };
         let routes = api::routes(state, self.payer.clone(), &self.token);
-        let port = port.tap_io(|stream| _ = stream.set_nodelay(true));
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+        let server = PlainServer {
+            max_connections: MAX_CONNECTIONS.min(files / 2),
+            idle_timeout: IDLE_TIMEOUT,
+            buffer_bytes: 256 << 10,
+        };
         let delivering = async {
             match &self.webhook {
                 Some(webhook) => webhook.deliver(store, condition, filed).await,
@@ -113,7 +122,8 @@ impl Connector {
         rechecking.spawn(async move { watchlist.recheck(&client).await });
         tokio::select! {
             error = feed.follow() => Stopped::Forbidden(error),
-            Err(error) = axum::serve(port, routes) => Stopped::Port(error),
+            never = server.serve(port, routes) => match never {},
+            never = lag::watch(&self.payer.client, store, condition) => match never {},
             never = delivering => match never {},
             never = store.refile(&self.payer.client) => match never {},
         }

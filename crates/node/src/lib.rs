@@ -39,6 +39,7 @@ mod queues;
 mod readiness;
 mod reception;
 mod roster;
+mod service;
 mod setup;
 mod signer;
 mod stopped;
@@ -53,6 +54,7 @@ pub use loss::{accept_loss, accept_loss_and_drop_incomplete, accept_loss_without
 pub use memory::MemoryPlan;
 pub use node::Node;
 pub use process::{allow_huge_pages, run, run_signer};
+pub use service::{Warnings, run_service};
 pub use setup::{
     AdminConfig, Custody, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig,
     PeersConfig, Resources, ScrubConfig, SignerConfig, Site, SnapshotsConfig, ValidatorKeys,

@@ -1,18 +1,14 @@
 //! The three ports that a validator listens on.
 
-use std::io;
 use std::net::SocketAddr;
 
 use rustix::process::{Resource, getrlimit};
 use tidewater_api::ApiConfig;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 
 use crate::mailboxes::Mailboxes;
 use crate::memory::Sizes;
 use crate::{NodeConfig, NodeError};
-
-/// The queue of connections to accept. All lanes of a large committee may dial at once.
-const BACKLOG: u32 = 4096;
 
 /// Bound, but not yet answering.
 pub(crate) struct Ports {
@@ -47,11 +43,5 @@ pub(crate) fn max_client_connections(sizes: &Sizes) -> usize {
 }
 
 fn listen(setting: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
-    let attempt = || -> io::Result<_> {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    attempt().map_err(|reason| NodeError::Listen { setting, address, reason })
+    tidewater_api::listen(address).map_err(|reason| NodeError::Listen { setting, address, reason })
 }

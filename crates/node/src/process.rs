@@ -61,7 +61,8 @@ fn serve(
     has_come: Arc<AtomicBool>,
 ) -> Result<(), NodeError> {
     let starting = watch_the_start(has_come.clone(), log.clone()).map_err(NodeError::System)?;
-    limit_the_stop(has_come.clone(), log.clone()).map_err(NodeError::System)?;
+    limit_the_stop(has_come.clone(), log.clone(), |it| NodeError::Unarchived(it).to_string())
+        .map_err(NodeError::System)?;
     allow_many_files();
     let wants_huge_pages = config.resources.planned_cores() >= MIN_CORES_FOR_HUGE_PAGES;
     allow_huge_pages(wants_huge_pages);
@@ -86,7 +87,7 @@ fn serve(
 }
 
 /// SIGTERM and SIGINT set the returned flag.
-fn note_signals() -> io::Result<Arc<AtomicBool>> {
+pub(crate) fn note_signals() -> io::Result<Arc<AtomicBool>> {
     let has_come = Arc::<AtomicBool>::default();
     for signal in [SIGTERM, SIGINT] {
         flag::register(signal, has_come.clone())?;
@@ -120,7 +121,11 @@ fn watch_the_start(has_come: Arc<AtomicBool>, log: Arc<Log>) -> io::Result<SyncS
 }
 
 /// A stop waits for every thread, and one may wait for a disk that hangs. Ending is as safe as a crash.
-fn limit_the_stop(has_come: Arc<AtomicBool>, log: Arc<Log>) -> io::Result<()> {
+pub(crate) fn limit_the_stop(
+    has_come: Arc<AtomicBool>,
+    log: Arc<Log>,
+    explain: fn(String) -> String,
+) -> io::Result<()> {
     let watch = move || {
         while !has_come.load(SeqCst) {
             thread::sleep(STOP_LIMIT / 100);
@@ -128,7 +133,7 @@ fn limit_the_stop(has_come: Arc<AtomicBool>, log: Arc<Log>) -> io::Result<()> {
         thread::sleep(STOP_LIMIT);
         let reason =
             format!("the stop took longer than {} s, as when a disk hangs", STOP_LIMIT.as_secs());
-        tracing::error!("{}", NodeError::Unarchived(reason));
+        tracing::error!("{}", explain(reason));
         log.flush();
         signal_hook::low_level::exit(1);
     };
@@ -140,19 +145,19 @@ fn stopped_in_a_start() -> NodeError {
 }
 
 /// SIGTERM and SIGINT.
-struct Signals {
+pub(crate) struct Signals {
     streams: [Signal; 2],
     /// It also knows of those that came before the streams.
     has_come: Arc<AtomicBool>,
 }
 
 impl Signals {
-    fn catch(has_come: Arc<AtomicBool>) -> io::Result<Self> {
+    pub(crate) fn catch(has_come: Arc<AtomicBool>) -> io::Result<Self> {
         let streams = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
         Ok(Self { streams, has_come })
     }
 
-    async fn next(&mut self) {
+    pub(crate) async fn next(&mut self) {
         let [terminate, interrupt] = &mut self.streams;
         if !self.has_come.load(SeqCst) {
             tokio::select! {
@@ -169,7 +174,7 @@ impl Signals {
 }
 
 /// The lines before a panic explain it, and a log that is stuck must not keep the process alive.
-fn flush_before_abort(log: Arc<Log>) {
+pub(crate) fn flush_before_abort(log: Arc<Log>) {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         if cfg!(panic = "abort") {
@@ -180,7 +185,7 @@ fn flush_before_abort(log: Arc<Log>) {
     }));
 }
 
-fn end_soon(end: fn() -> !) {
+pub(crate) fn end_soon(end: fn() -> !) {
     _ = thread::Builder::new().spawn(move || {
         thread::sleep(LAST_WORDS_TIMEOUT);
         end()
@@ -208,7 +213,7 @@ fn start_again() -> io::Error {
 }
 
 /// The usual soft limit of 1,024 is less than the peers and clients of a large committee need.
-fn allow_many_files() {
+pub(crate) fn allow_many_files() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

@@ -113,7 +113,11 @@ impl Drop for Prometheus {
 
 #[test]
 fn promtool_accepts_the_settings_and_each_alert_fires_only_when_it_should() {
-    for arguments in [["check", "config", "prometheus.yml"], ["test", "rules", "alerts.test.yml"]] {
+    for arguments in [
+        ["check", "config", "prometheus.yml"],
+        ["test", "rules", "alerts.test.yml"],
+        ["test", "rules", "connector-alerts.test.yml"],
+    ] {
         let (succeeded, output) = promtool(&arguments);
         assert!(succeeded, "{output}");
     }

@@ -194,7 +194,7 @@ impl Follow {
                 show(&[], now).map(|()| now.into())?
             }
         };
-        output::show_warnings();
+        let _warnings = tidewater_node::Warnings::show()?;
         let mut follower = client.follow_wallet(wallet.id, currency, start).await?;
         loop {
             let (records, latest) = follower.try_next().await?;

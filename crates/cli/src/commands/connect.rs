@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -13,10 +15,8 @@ use tidewater_connector::{
     Connector, Group, Payer, PayerOptions, Store, StoreError, Watchlist, Webhook,
 };
 use tidewater_protocol::{Position, WalletId};
-use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 
-use crate::connection::{Connection, OUTBOX};
+use crate::connection::{Connection, OUTBOX, trimmed};
 use crate::output::{Ending, Output};
 use crate::{files, wallet_file};
 
@@ -27,6 +27,7 @@ const MIN_TOKEN_BYTES: usize = 16;
 pub struct Connect {
     /// The bearer token that your own systems must show, of at least 16 characters.
     #[arg(long, env = "TIDEWATER_API_TOKEN", value_name = "TOKEN", hide_env_values = true)]
+    #[arg(value_parser = trimmed)]
     api_token: String,
     /// The key file of a wallet to pay from. Repeat it for more wallets, or more keys of a policy.
     #[arg(long, value_name = "FILE")]
@@ -49,7 +50,12 @@ pub struct Connect {
     /// A sqlite: or postgres: URL. Several connectors may share a PostgreSQL database.
     #[arg(long, env = "TIDEWATER_DATABASE", value_name = "URL", hide_env_values = true)]
     #[arg(default_value = "sqlite:connector.db?mode=rwc")]
+    #[arg(value_parser = trimmed)]
     database: String,
+    /// The most connections to the database.
+    #[arg(long, env = "TIDEWATER_DATABASE_CONNECTIONS", value_name = "COUNT")]
+    #[arg(default_value_t = Store::CONNECTIONS)]
+    database_connections: NonZeroU32,
     /// Your word that the SQLite file has not been restored since its `-wal` file was written. It is needed
     /// only if an earlier release or another program has written that.
     #[arg(long)]
@@ -72,19 +78,34 @@ pub struct Connect {
     rewind_to: Option<u64>,
     /// A URL to which the movements are posted.
     #[arg(long, value_name = "URL", requires = "webhook_secret")]
+    #[arg(value_parser = trimmed)]
     webhook: Option<String>,
     /// The secret that signs those calls: at least 24 bytes, in base64.
     #[arg(long, env = "TIDEWATER_WEBHOOK_SECRET", value_name = "SECRET", hide_env_values = true)]
+    #[arg(value_parser = trimmed)]
     webhook_secret: Option<String>,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Connect {
-    #[tokio::main]
-    pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
+    pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        let is_rewinding = self.rewind_to.is_some();
+        let ending = tidewater_node::run_service(self.serve(output))?;
+        ensure!(
+            ending.is_some() || !is_rewinding,
+            "it was stopped; see /v1/status, and run it again"
+        );
+        Ok(ending.unwrap_or(Ending::Success))
+    }
+
+    async fn serve(self, output: Output) -> anyhow::Result<Ending> {
         let Self { api_token: token, listen, .. } = self;
         ensure!(token.len() >= MIN_TOKEN_BYTES, "--api-token must have at least 16 characters");
+        ensure!(
+            !token.contains(char::is_control),
+            "--api-token has a line break or another control character, which no caller can send"
+        );
         ensure!(
             listen.ip().is_loopback() || self.allow_plaintext,
             "the API would listen on {listen} without TLS; add --allow-plaintext if a proxy protects it"
@@ -96,7 +117,6 @@ impl Connect {
         let listed = self.watch.iter().map(|it| read_wallets(it)).collect::<Result<Vec<_>, _>>()?;
         let webhook = self.webhook.zip(self.webhook_secret);
         let webhook = webhook.map(|(url, secret)| Webhook::new(&url, &secret)).transpose()?;
-        crate::output::show_warnings();
         // SQLite makes its files itself, and they hold payments.
         rustix::process::umask(0o077.into());
 
@@ -105,8 +125,9 @@ impl Connect {
         if !self.trust_wal {
             Store::check_log(&self.database)?;
         }
-        let store = match Store::open(
+        let store = match Store::open_with(
             &self.database,
+            self.database_connections,
             genesis.network(),
             first.as_ref().ok().copied(),
         )
@@ -137,16 +158,14 @@ impl Connect {
         };
         let payer = Payer::new(client, keys, options)?;
         watchlist.always_watch(own.into_iter().chain(listed.concat()).collect(), &payer).await;
-        let port = TcpListener::bind(listen)
-            .await
-            .with_context(|| format!("cannot listen on {listen}"))?;
-        let mut terminate = signal(SignalKind::terminate())?;
+        let port =
+            tidewater_api::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let url = format!("http://{}", port.local_addr()?);
-        output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))?;
-        tokio::select! {
-            stopped = Connector { payer, store, watchlist, token, webhook }.run(port) => Err(stopped.into()),
-            _ = terminate.recv() => Ok(Ending::Success),
-        }
+        // Standard output may be the same stuck pipe, or full disk, as the log.
+        thread::spawn(move || {
+            output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))
+        });
+        Err(Connector { payer, store, watchlist, token, webhook }.run(port).await.into())
     }
 }
 

@@ -29,7 +29,7 @@ pub struct Log {
 impl Log {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.connection.client().await?;
-        self.follow.then(output::show_warnings);
+        let _warnings = self.follow.then(tidewater_node::Warnings::show).transpose()?;
         let mut follower = self.follow.then(|| client.follow(Position(self.from)));
         let mut shown = 0;
         while self.follow || shown < self.limit {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 
 use axum::http::{HeaderMap, StatusCode};
@@ -13,7 +13,7 @@ use tidewater_protocol::{Currency, HoldTerms, Leg, Reference};
 use tokio::runtime::Runtime;
 
 use crate::feed::{NOTARY, watching};
-use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, signal};
+use crate::harness::{ALICE, BOB, Folder, Process, curl, eventually, free_ports, signal};
 use crate::postgres::Postgres;
 
 pub const TOKEN: &str = "a-token-for-the-tests";
@@ -22,7 +22,7 @@ const SECRET: [u8; 32] = [7; 32];
 
 pub struct Connector {
     pub process: Process,
-    url: String,
+    pub url: String,
 }
 
 impl Connector {
@@ -34,6 +34,28 @@ impl Connector {
         let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next();
         let welcome: Value = serde_json::from_str(&line.expect("it starts").unwrap()).unwrap();
         Self { process, url: welcome["url"].as_str().unwrap().into() }
+    }
+
+    /// It may not listen yet.
+    pub fn spawn(folder: &Folder, options: &str, adjust: impl FnOnce(&mut Command)) -> Self {
+        let address = format!("127.0.0.1:{}", free_ports());
+        let mut command = folder.command(&format!("connect --listen {address} {options}"));
+        adjust(command.env("TIDEWATER_API_TOKEN", TOKEN).stdout(Stdio::null()));
+        Self { process: Process(command.spawn().unwrap()), url: format!("http://{address}") }
+    }
+
+    /// A connector that hangs gives the code 0.
+    pub fn status(&self) -> (u16, Value) {
+        curl(
+            &format!("{}/v1/status", self.url),
+            &["--oauth2-bearer", TOKEN, "--max-time", "20"],
+            None,
+        )
+    }
+
+    #[track_caller]
+    pub fn wait_for_status(&self, code: u16) {
+        eventually("its status is as expected", || self.status().0 == code);
     }
 
     /// With a database and an outbox of this name.

@@ -1,5 +1,6 @@
 //! A real PostgreSQL server, as a process of its own.
 
+use std::net::TcpStream;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
@@ -11,36 +12,44 @@ use crate::harness::{Process, eventually, free_ports, signal};
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65534;
 
+fn user() -> u32 {
+    Some(rustix::process::geteuid().as_raw()).filter(|&it| it != 0).unwrap_or(NOBODY)
+}
+
+fn command(folder: &TempDir, program: &str, arguments: &str) -> Command {
+    let mut command = Command::new(program);
+    command.args(arguments.split(' ')).current_dir(folder).env_clear().uid(user());
+    command.stdout(Stdio::null());
+    command
+}
+
 pub struct Postgres {
     pub url: String,
+    pub port: u16,
     server: Process,
     folder: TempDir,
 }
 
 impl Postgres {
     pub fn start() -> Self {
+        Self::made_by("initdb", "-U bank -A trust -E UTF8")
+    }
+
+    pub fn standby(&self) -> Self {
+        Self::made_by("pg_basebackup", &format!("-d {} -R -c fast", self.url))
+    }
+
+    fn made_by(maker: &str, options: &str) -> Self {
         let programs = Command::new("pg_config").arg("--bindir").output();
         let programs =
             String::from_utf8(programs.expect("these tests need PostgreSQL").stdout).unwrap();
         let (folder, port) = (tempfile::tempdir().unwrap(), free_ports());
-        let user =
-            Some(rustix::process::geteuid().as_raw()).filter(|&it| it != 0).unwrap_or(NOBODY);
-        std::os::unix::fs::chown(&folder, Some(user), None).unwrap();
+        std::os::unix::fs::chown(&folder, Some(user()), None).unwrap();
         let command = |program: &str, arguments: &str| {
-            let mut command = Command::new(format!("{}/{program}", programs.trim()));
-            command
-                .args(arguments.split(' '))
-                .current_dir(&folder)
-                .env_clear()
-                .uid(user)
-                .stdout(Stdio::null());
-            command
+            command(&folder, &format!("{}/{program}", programs.trim()), arguments)
         };
         assert!(
-            command("initdb", "-D data -U bank -A trust -E UTF8 --no-sync")
-                .status()
-                .unwrap()
-                .success()
+            command(maker, &format!("-D data --no-sync {options}")).status().unwrap().success()
         );
         let address = format!("-h 127.0.0.1 -p {port}");
         let mut server =
@@ -49,7 +58,26 @@ impl Postgres {
         eventually("PostgreSQL is up", || {
             command("pg_isready", &address).status().unwrap().success()
         });
-        Self { url: format!("postgres://bank@127.0.0.1:{port}/postgres"), server, folder }
+        Self { url: format!("postgres://bank@127.0.0.1:{port}/postgres"), port, server, folder }
+    }
+
+    /// PgBouncer with these settings, and its URL.
+    pub fn pooler(&self, settings: &str) -> (Process, String) {
+        let port = free_ports();
+        let text = format!(
+            "[databases]\n* = host=127.0.0.1 port={} user=bank\n[pgbouncer]\nlisten_addr = 127.0.0.1\n\
+            listen_port = {port}\nunix_socket_dir =\nauth_type = any\n\
+            ignore_startup_parameters = extra_float_digits\n{settings}\n",
+            self.port
+        );
+        let path = self.folder.path().join("pooler.ini");
+        std::fs::write(&path, text).unwrap();
+        std::os::unix::fs::chown(&path, Some(user()), None).unwrap();
+        let mut pooler = command(&self.folder, "pgbouncer", "--quiet pooler.ini");
+        pooler.env("PATH", std::env::var("PATH").unwrap() + ":/usr/sbin");
+        let pooler = Process(pooler.spawn().expect("this test needs PgBouncer"));
+        eventually("PgBouncer is up", || TcpStream::connect(("127.0.0.1", port)).is_ok());
+        (pooler, format!("postgres://bank@127.0.0.1:{port}/postgres"))
     }
 
     /// Both are in PEM.

@@ -27,7 +27,7 @@ fn assert_pays_and_stops_cleanly(log: impl Into<Stdio>) {
 }
 
 /// The end to write to, and the end that nobody reads.
-fn stuck_log() -> (OwnedFd, UnixStream) {
+pub fn stuck_log() -> (OwnedFd, UnixStream) {
     let (mut log, reader) = UnixStream::pair().unwrap();
     log.set_nonblocking(true).unwrap();
     while log.write(&[0]).is_ok() {}

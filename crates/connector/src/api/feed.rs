@@ -60,11 +60,16 @@ struct Wallets {
 }
 
 #[derive(Serialize, ToSchema)]
-struct Progress {
+pub(super) struct Progress {
     /// The first position of the log that has not been filed.
     next_position: u64,
     /// Reads the movements from that position on.
     after: i64,
+    /// The age of the oldest record that has not been filed, as measured within the last seconds.
+    /// Only the status has it, and only while the validators answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    lag_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     webhook: Option<WebhookProgress>,
@@ -73,7 +78,7 @@ struct Progress {
 impl From<Position> for Progress {
     fn from(Position(next_position): Position) -> Self {
         let after = next_position.cast_signed().saturating_mul(NUMBERS_PER_POSITION);
-        Self { next_position, after, webhook: None }
+        Self { next_position, after, lag_ms: None, webhook: None }
     }
 }
 
@@ -199,17 +204,24 @@ async fn check_after(feed: &FeedState, after: i64) -> Result<(), Problem> {
     get, path = "/v1/status", tag = "feed",
     responses(
         (status = OK, description = "Its position", body = Progress),
-        (status = SERVICE_UNAVAILABLE, description = "It stands still, and why", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = "It stands still or is behind, and why", body = Problem),
         (status = "default", description = "The call failed", body = Problem),
     ),
 )]
 async fn status(State(feed): State<FeedState>) -> Result<Json<Progress>, Problem> {
+    progress(&feed).await.map(Json)
+}
+
+pub(super) async fn progress(feed: &FeedState) -> Result<Progress, Problem> {
     feed.condition.check_feed().map_err(unavailable)?;
     feed.store.check_halt().await?;
     let mut progress = Progress::from(feed.store.cursor().await?.next_position);
+    let at = |why| unavailable(format!("at position {}, {why}", progress.next_position));
+    feed.condition.check_lag().map_err(at)?;
+    progress.lag_ms = feed.condition.lag().map(|it| it.as_millis() as u64);
     if let Some(name) = feed.webhook {
         let next = feed.store.delivered(name).await?.last;
         progress.webhook = Some(WebhookProgress { next, error: feed.condition.webhook_failure() });
     }
-    Ok(Json(progress))
+    Ok(progress)
 }

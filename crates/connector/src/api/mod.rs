@@ -2,6 +2,7 @@
 
 mod feed;
 mod holds;
+mod monitoring;
 mod payments;
 
 use std::sync::Arc;
@@ -30,14 +31,15 @@ struct Header;
 
 pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router {
     let (calls, mut document) = OpenApiRouter::with_openapi(Header::openapi())
-        .merge(feed::routes().with_state(feed))
+        .merge(feed::routes().with_state(feed.clone()))
         .merge(holds::routes().with_state(payer.clone()))
         .merge(payments::routes().with_state(payer))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     let guard = from_fn_with_state(Digest::sha256(token.as_bytes()), authenticate);
-    calls.layer(guard).route("/v1/openapi.json", routing::get(Json(document)))
+    let routes = calls.layer(guard).route("/v1/openapi.json", routing::get(Json(document)));
+    monitoring::watching(routes, feed)
 }
 
 /// Tokens are compared by their hashes, so timing tells nothing about them.

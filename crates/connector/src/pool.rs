@@ -1,0 +1,191 @@
+//! The connections to the database. Each is a session of its own, at a server that takes writes.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, BoxStream, FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
+use sqlx::any::{AnyPoolOptions, AnyQueryResult, AnyRow, AnyStatement, AnyTypeInfo};
+use sqlx::pool::PoolConnection;
+use sqlx::{
+    Any, AnyConnection, AnyPool, Connection, Either, Execute, Executor, Row, SqlStr, Transaction,
+};
+use tokio::sync::Mutex;
+
+use crate::database::InTime;
+use crate::{RETRY_DELAY, StoreError};
+
+/// How long a call waits for a connection. That leaves time to learn why none comes.
+const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(12);
+/// For that, and for a second connection that a server or a pooler may not grant.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait before a second request for a connection. It doubles for each further one.
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// How often each of two connections is asked for its server process.
+const POOLER_PROBES: usize = 16;
+
+/// Clones share their connections.
+#[derive(Clone, Debug)]
+pub(crate) struct Pool {
+    connections: AnyPool,
+    /// PostgreSQL's. The lock lets one call at a time find out why it cannot connect.
+    url: Option<Arc<Mutex<Url>>>,
+}
+
+/// It may hold a password.
+struct Url(String);
+
+impl std::fmt::Debug for Url {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("Url")
+    }
+}
+
+fn options(size: u32) -> AnyPoolOptions {
+    let options = AnyPoolOptions::new().max_connections(size).test_before_acquire(false);
+    options.acquire_timeout(ACQUIRE_TIMEOUT)
+}
+
+impl Pool {
+    pub async fn sqlite_readers(url: &str, size: u32) -> sqlx::Result<Self> {
+        Ok(Self { connections: options(size).connect(url).await?, url: None })
+    }
+
+    /// It has one connection, since a second would poll for the lock.
+    pub async fn sqlite_writer(url: &str) -> sqlx::Result<Self> {
+        let options = options(1).idle_timeout(None).max_lifetime(None);
+        Ok(Self { connections: options.connect(url).await?, url: None })
+    }
+
+    pub async fn postgres(url: &str, size: u32) -> Result<Self, StoreError> {
+        check_sessions(url).await?;
+        let connections = options(size)
+            .after_connect(|it, _| {
+                Box::pin(async {
+                    it.execute(include_str!("postgres.sql")).await?;
+                    check_writable(it).await
+                })
+            })
+            // The server may have restarted. A connection in steady use is spared that round trip.
+            .before_acquire(|it, age| match age.idle_for < RETRY_DELAY {
+                true => async { Ok(true) }.boxed(),
+                false => it.ping().within(RETRY_DELAY).map_ok(|()| true).boxed(),
+            })
+            // One that is silent, or has become read-only, would keep its place in the pool for ever.
+            .after_release(|it, _| check_writable(it).in_time().map_ok(|()| true).boxed())
+            .connect_lazy(url)?;
+        Ok(Self { connections, url: Some(Arc::new(Mutex::new(Url(url.into())))) })
+    }
+
+    /// A request that has begun to connect takes no connection that comes free, and the server may
+    /// never grant it another. So a slow one is hedged.
+    pub async fn acquire(&self) -> sqlx::Result<PoolConnection<Any>> {
+        let Some(url) = &self.url else { return self.connections.acquire().await };
+        let (mut requests, mut delay) = (FuturesUnordered::new(), HEDGE_DELAY);
+        let answer = loop {
+            requests.push(self.connections.acquire());
+            match tokio::time::timeout(delay, requests.select_next_some()).await {
+                Ok(answer) => break answer,
+                Err(_) => delay *= 2,
+            }
+        };
+        drop(requests);
+        // The driver keeps the cause to itself.
+        if matches!(answer, Err(sqlx::Error::PoolTimedOut))
+            && let Ok(url) = url.try_lock()
+        {
+            _ = connect(&url.0).within(PROBE_TIMEOUT).await?.close().within(RETRY_DELAY).await;
+        }
+        answer
+    }
+
+    pub fn begin_with(
+        &self,
+        text: &'static str,
+    ) -> BoxFuture<'_, sqlx::Result<Transaction<'static, Any>>> {
+        self.acquire()
+            .and_then(move |it| Transaction::begin(it, Some(SqlStr::from_static(text))))
+            .boxed()
+    }
+}
+
+async fn connect(url: &str) -> sqlx::Result<AnyConnection> {
+    let mut connection = AnyConnection::connect(url).await?;
+    check_writable(&mut connection).await.map(|()| connection)
+}
+
+/// It prepares no statement, which a pooler would leave to another client.
+async fn ask(connection: &mut AnyConnection, question: &'static str) -> sqlx::Result<String> {
+    connection.fetch_one(question).await?.try_get(0)
+}
+
+/// After a failover, the address may lead to a standby for a while.
+async fn check_writable(connection: &mut AnyConnection) -> sqlx::Result<()> {
+    let fault = "the server is read-only, as a standby is";
+    match &*ask(connection, "SELECT current_setting('transaction_read_only')").await? {
+        "off" => Ok(()),
+        _ => Err(io::Error::new(io::ErrorKind::ReadOnlyFilesystem, fault).into()),
+    }
+}
+
+/// Fails unless each connection keeps a server process to itself. Prepared statements and settings
+/// would otherwise reach other clients.
+async fn check_sessions(url: &str) -> Result<(), StoreError> {
+    let mut connections = vec![connect(url).in_time().await?];
+    connections.extend(connect(url).within(PROBE_TIMEOUT).await.ok());
+    let mut processes = Vec::new();
+    for connection in &mut connections {
+        // Some proxies give a session of its own to whoever has changed a setting.
+        connection.execute("SET tidewater.connector = on").in_time().await?;
+        for _ in 0..POOLER_PROBES {
+            processes.push(ask(connection, "SELECT pg_backend_pid()::text").in_time().await?);
+        }
+    }
+    processes.dedup();
+    let is_sound = processes.len() == connections.len();
+    for connection in connections {
+        _ = connection.close().within(RETRY_DELAY).await;
+    }
+    if is_sound { Ok(()) } else { Err(StoreError::Pooler) }
+}
+
+impl<'p> Executor<'p> for &'p Pool {
+    type Database = Any;
+
+    fn fetch_many<'e, 'q: 'e, E: 'q + Execute<'q, Any>>(
+        self,
+        query: E,
+    ) -> BoxStream<'e, sqlx::Result<Either<AnyQueryResult, AnyRow>>>
+    where
+        'p: 'e,
+    {
+        let steps = async move {
+            let mut connection = self.acquire().await?;
+            Ok(stream::iter(connection.fetch_many(query).collect::<Vec<_>>().await))
+        };
+        steps.try_flatten_stream().boxed()
+    }
+
+    fn fetch_optional<'e, 'q: 'e, E: 'q + Execute<'q, Any>>(
+        self,
+        query: E,
+    ) -> BoxFuture<'e, sqlx::Result<Option<AnyRow>>>
+    where
+        'p: 'e,
+    {
+        Box::pin(async move { self.acquire().await?.fetch_optional(query).await })
+    }
+
+    fn prepare_with<'e>(
+        self,
+        sql: SqlStr,
+        parameters: &'e [AnyTypeInfo],
+    ) -> BoxFuture<'e, sqlx::Result<AnyStatement>>
+    where
+        'p: 'e,
+    {
+        Box::pin(async move { self.acquire().await?.prepare_with(sql, parameters).await })
+    }
+}
