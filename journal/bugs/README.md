@@ -488,6 +488,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-31, second half: the admin port had no login](known-31-the-admin-port-had-no-login.md)
 - [known-32: among many heavy clients, light ones get no favour](known-32-light-clients-in-a-crowd.md)
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md)
+- [hosts-1: with a third down, the slowest survivor sets the pace](hosts-1-the-slowest-survivor-sets-the-pace.md)
 - [known-34: nobody got whole after all had lost one file of state](known-34-state-that-every-member-lost.md)
 - [known-35: a stranger's statement of coded history was slow](known-35-a-strangers-slow-statement.md)
 - [known-36: memory that the bound left out](known-36-memory-beyond-the-bound.md)

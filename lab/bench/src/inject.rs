@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | crash, wipe, rollback, pause, corrupt-disk | this module | signals, and the files of the data folder |
 //! | wipe-in-turn | this module | as wipe, when the [operator's test](crate::turns) allows |
+//! | slow-cpu | a [throttle](crate::throttle) for each victim | short stops |
 //! | partition, loss | the [relays](crate::relay) | bytes are held; packets are dropped |
 //! | slow-disk, full-disk, clock-skew, the lies | a [lab validator](crate::validator) | the node's hooks |
 //! | power-loss | all three | unsynced writes stay in the process, which is killed behind a silent relay |
@@ -25,7 +26,7 @@ use crate::leaders::{AGREEMENT_TIME, LeaderAgreement};
 use crate::process::{self, Launcher};
 use crate::strike::Effects;
 use crate::turns::{self, Move, Turns};
-use crate::{Instance, Layout, Strike, clock, files, members, network};
+use crate::{Instance, Layout, Strike, clock, files, members, network, throttle};
 
 /// How long before it begins a strike is published, so that every process knows of it in time.
 const NOTICE: Duration = Duration::from_millis(200);
@@ -40,7 +41,7 @@ pub fn needs_relays(plan: &FaultPlan) -> bool {
 /// program.
 pub fn needs_hooks(plan: &FaultPlan, validators: usize, seed: u64) -> BTreeSet<u16> {
     use FaultKind::{
-        CorruptDisk, Crash, Equivocate, Loss, Partition, Pause, Rollback, Wipe, WipeInTurn,
+        CorruptDisk, Crash, Equivocate, Loss, Partition, Pause, Rollback, SlowCpu, Wipe, WipeInTurn,
     };
     let is_outside = |kind| {
         matches!(
@@ -52,6 +53,7 @@ pub fn needs_hooks(plan: &FaultPlan, validators: usize, seed: u64) -> BTreeSet<u
                 | Pause
                 | Partition
                 | Loss
+                | SlowCpu
                 | CorruptDisk
                 | Equivocate
         )
@@ -212,6 +214,10 @@ impl<'a> Injector<'a> {
             self.power_losses.insert(index);
         }
         self.publish()?;
+        if fault.kind == FaultKind::SlowCpu && !from_outside {
+            let start = |validator| self.launcher.throttle(self.layout, validator);
+            self.victims(&strike).into_iter().try_for_each(start)?;
+        }
         if fault.kind == FaultKind::Rollback && !from_outside {
             self.copy_disks(&strike, |validator| self.old_disk(index, validator)).await?;
         }
@@ -231,7 +237,10 @@ impl<'a> Injector<'a> {
     async fn begin(&mut self, strike: &Strike) -> Result<()> {
         let homes = self.homes(strike, false);
         let (effect, count) = match strike.kind() {
-            FaultKind::Pause => ("processes_frozen", process::freeze(&homes).await?),
+            FaultKind::Pause => {
+                let _held = throttle::hold(self.layout, &self.victims(strike))?;
+                ("processes_frozen", process::freeze(&homes).await?)
+            }
             FaultKind::CorruptDisk => ("bytes_damaged", self.corrupt_disks(strike)?),
             FaultKind::Equivocate => ("twins_started", self.start_twins(strike).await?),
             kind if kind.kills() => ("processes_killed", process::kill(&homes).await?),
@@ -337,6 +346,7 @@ impl<'a> Injector<'a> {
 
     /// Copies the victims' disks as they are at one instant, which means holding them still.
     async fn copy_disks(&self, strike: &Strike, to: impl Fn(u16) -> PathBuf + Sync) -> Result<()> {
+        let _held = throttle::hold(self.layout, &self.victims(strike))?;
         process::freeze(&self.homes(strike, false)).await?;
         let copy = |&validator: &u16| {
             let _ = fs::remove_dir_all(to(validator));

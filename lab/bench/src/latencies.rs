@@ -36,6 +36,11 @@ impl Latencies {
         self.acked_us.len() + self.never_acked
     }
 
+    /// The same without those that were never acked.
+    pub fn only_acked(self) -> Self {
+        Self { never_acked: 0, ..self }
+    }
+
     /// The wait at a rank among *all* transfers, rounded up. Those never acked rank last, and
     /// where the rank falls among them there is no answer.
     pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {

@@ -36,6 +36,7 @@ pub mod relay;
 mod report;
 mod strike;
 mod summary;
+pub mod throttle;
 mod treasurers;
 mod turns;
 mod usage;

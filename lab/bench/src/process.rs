@@ -61,6 +61,13 @@ impl Launcher {
         self.start(layout, &home, None, &["relay", "--first", &first.to_string()])
     }
 
+    /// Starts the process that slows a validator's CPU, unless it runs already.
+    pub(crate) fn throttle(&self, layout: &Layout, validator: u16) -> Result<()> {
+        let home = layout.folder.join(format!("throttle-{validator}"));
+        fs::create_dir_all(&home)?;
+        self.start(layout, &home, None, &["throttle", "--index", &validator.to_string()])
+    }
+
     fn start(
         &self,
         layout: &Layout,
@@ -152,6 +159,11 @@ pub(crate) async fn freeze(homes: &[PathBuf]) -> Result<u64> {
     };
     wait_until(|| !frozen.iter().any(runs)).await.context("a process outran SIGSTOP")?;
     Ok(frozen.len() as u64)
+}
+
+/// Whether the system shows the main thread of a home folder's process as stopped.
+pub(crate) fn is_stopped(home: &Path) -> bool {
+    find(home).is_some_and(|process| process.stat().is_ok_and(|stat| stat.state == 'T'))
 }
 
 /// Kills every process that was started for a run on this host.

@@ -11,7 +11,7 @@ use tidewater_scenario::{Placement, Workload};
 use crate::latencies::Latencies;
 use crate::strike::Effects;
 use crate::usage::Usage;
-use crate::{Layout, Shard, Strike};
+use crate::{Layout, Shard, Strike, clock};
 
 /// What was measured and found by one shard, or by several together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +74,9 @@ pub(crate) struct Traffic {
     pub by_second: BTreeMap<u64, Latencies>,
     /// By the second in which they came.
     pub receipts_by_second: BTreeMap<u64, u64>,
+    /// How long it took until the refusal, for those sent after warm-up, by the client's region.
+    pub refusals_by_region: BTreeMap<usize, Latencies>,
+    pub expired: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -92,6 +95,7 @@ impl Traffic {
             let (sent_at, ended_at) = (since_start(sent.sent_at), since_start(sent.ended_at));
             let waited_us = sent.position().map(|_| sent.ended_at.0.saturating_sub(sent.sent_at.0));
             *traffic.endings.entry(sent.ending.into()).or_default() += 1;
+            traffic.expired += u64::from(sent.has_expired());
             let home = traffic.by_home.entry(sent.home).or_default();
             *home = (home.0 + 1, home.1 + u64::from(waited_us.is_some()));
             let second = traffic.by_second.entry(sent_at.as_secs());
@@ -103,6 +107,11 @@ impl Traffic {
                 client.or_insert_with(|| Latencies::new(3)).record(waited_us);
                 let slowest = traffic.slowest_by_client.entry(sent.home).or_default();
                 *slowest = (waited_us.unwrap_or(u64::MAX), sent_at.as_secs()).max(*slowest);
+                if sent.ending == Ending::Refused {
+                    let region = traffic.refusals_by_region.entry(placement.region(sent.home));
+                    let waited_us = clock::micros(sent.ended_at.since(sent.sent_at));
+                    region.or_insert_with(|| Latencies::new(3)).record(Some(waited_us));
+                }
             }
             if let Some(position) = sent.position() {
                 traffic.acked_length = traffic.acked_length.max(position.next().0);
@@ -115,7 +124,15 @@ impl Traffic {
         traffic
     }
 
+    /// The fewest receipts in a whole second of the sending period after warm-up, if there is one.
+    pub fn worst_second_acked(&self, workload: &Workload) -> Option<u64> {
+        let seconds = workload.warm_s().ceil() as u64..workload.seconds as u64;
+        seconds.map(|second| self.receipts_by_second.get(&second).copied().unwrap_or(0)).min()
+    }
+
     fn merge(&mut self, other: Self) {
+        self.expired += other.expired;
+        merge_maps(&mut self.refusals_by_region, other.refusals_by_region, Latencies::merge);
         self.steadily_acked += other.steadily_acked;
         self.acked_length = self.acked_length.max(other.acked_length);
         merge_maps(&mut self.endings, other.endings, add);
@@ -194,5 +211,55 @@ fn add<N: Copy + std::ops::AddAssign>(sum: &mut N, more: &N) {
 fn merge_maps<K: Ord, V>(ours: &mut BTreeMap<K, V>, theirs: BTreeMap<K, V>, add: fn(&mut V, &V)) {
     for (key, value) in theirs {
         ours.entry(key).and_modify(|sum| add(sum, &value)).or_insert(value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::Position;
+    use tidewater_scenario::Wan;
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+
+    #[test]
+    fn a_trickle_hides_no_stop_and_shards_add_up_refusals_and_expiries() {
+        let id = TestNetwork::new(4).transfer(0, 1, 1).id();
+        let deadline_s = id.deadline().since(START).as_secs_f64();
+        let at = |seconds: f64| Timestamp(START.0 + (seconds * 1e6).round() as u64);
+        let workload = Workload { warm_up_s: 1.0, ..Workload::new(1.0, 4.5, 10, 0) };
+        let (usage, clients, by_client) = Default::default();
+        let generator_lag = Latencies::new(2);
+        let run = Run { start_us: START.0, workload, usage, clients, generator_lag, by_client };
+        let shard = |rows: &[(f64, f64, Ending)]| {
+            let sent = rows.iter().map(|&(sent_s, ended_s, ending)| Submission {
+                id,
+                home: 0,
+                sent_at: at(sent_s),
+                ended_at: at(ended_s),
+                ending,
+            });
+            Traffic::count(&run, &Wan::local().place(4), &Vec::from_iter(sent))
+        };
+        let acked = Ending::Settled { position: Position(0), outcome: Outcome::Applied };
+        let mut traffic = shard(&[
+            (0.0, 0.9, Ending::Refused),
+            (1.0, 1.001, Ending::Refused),
+            (1.0, deadline_s, Ending::Unanswered),
+            (1.0, 1.5, acked),
+            (1.0, 3.5, acked),
+        ]);
+        assert_eq!(traffic.worst_second_acked(&run.workload), Some(0));
+        traffic.merge(shard(&[
+            (2.0, 2.002, Ending::Refused),
+            (1.0, deadline_s + 5.0, Ending::Unanswered),
+            (1.0, deadline_s + 1.0, acked),
+            (1.0, 1.5, acked),
+            (1.0, 2.5, acked),
+            (1.0, 3.5, acked),
+        ]));
+        assert_eq!((traffic.worst_second_acked(&run.workload), traffic.expired), (Some(1), 2));
+        let refusals = &traffic.refusals_by_region[&0];
+        assert_eq!((refusals.offered(), refusals.quantile_ms(1.0)), (2, Some(2.0)));
     }
 }

@@ -99,6 +99,11 @@ impl Submission {
             _ => None,
         }
     }
+
+    /// Whether its client was still waiting at its deadline, and never got a receipt.
+    pub fn has_expired(&self) -> bool {
+        self.position().is_none() && self.ended_at >= self.id.deadline()
+    }
 }
 
 impl Record {

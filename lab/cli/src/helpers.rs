@@ -60,3 +60,18 @@ impl Relay {
         runtime.block_on(tidewater_bench::relay::run(self.helper.enter()?, self.first))
     }
 }
+
+/// Take CPU time from one validator of a run
+#[derive(Args)]
+pub struct Throttle {
+    #[command(flatten)]
+    helper: Helper,
+    #[arg(long)]
+    index: u16,
+}
+
+impl Throttle {
+    pub fn run(self) -> Result<()> {
+        tidewater_bench::throttle::run(&self.helper.enter()?, self.index)
+    }
+}

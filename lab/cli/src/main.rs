@@ -48,6 +48,8 @@ enum Command {
     Validator(helpers::Validator),
     #[command(hide = true)]
     Relay(helpers::Relay),
+    #[command(hide = true)]
+    Throttle(helpers::Throttle),
 }
 
 /// How a command that ran to its end came out.
@@ -83,6 +85,7 @@ fn run(command: Command) -> Result<Verdict> {
         Command::Read(read) => block_on(read.run())?,
         Command::Validator(validator) => validator.run()?,
         Command::Relay(relay) => relay.run()?,
+        Command::Throttle(throttle) => throttle.run()?,
     }
     Ok(Verdict::Held)
 }

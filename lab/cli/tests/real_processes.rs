@@ -135,6 +135,8 @@ fn a_trace_over_a_wide_area_network_gets_every_answer_right() {
     assert_eq!((report.log_length, report.logs_compared), (5, 4));
     assert!(report.latency_ms.p50.unwrap() >= 80.0, "no quorum is within one region");
     assert_eq!(report.latency_ms.max, None);
+    assert!(report.accepted_latency_ms.max.unwrap() >= 80.0, "the refusal does not hide them");
+    assert!(report.refusal_latency_ms.max.is_some() && report.expired == 0, "{report}");
     for picture in ["latency", "timeline", "breakdown"] {
         lab.expect(0, &format!("plot {picture} report.json --out picture.svg"));
         assert!(std::fs::read_to_string(lab.path("picture.svg")).unwrap().contains("<text"));
@@ -224,6 +226,36 @@ fn a_failing_disk_and_a_wrong_clock_cost_no_answer() {
         "crash [2] 10 1",
     ];
     assert_survives(12, &faults);
+}
+
+/// The crash and the copy for the rollback need the throttle to find a new process, and to wake
+/// none that the lab has frozen.
+#[test]
+fn a_slow_cpu_outlasts_other_faults_of_its_victim_and_costs_no_answer() {
+    let faults = ["slow-cpu [2] 0 20 60", "crash [2] 1 1", "pause [2] 4 2", "rollback [2] 8 1"];
+    let report = assert_survives(10, &faults);
+    let slow = &report.faults[0];
+    assert!((45.0..75.0).contains(&slow.cpu_taken_percent.unwrap()), "{report}");
+    assert!(slow.effects["throttled_us"] > 10_000_000, "{report}");
+}
+
+#[test]
+fn transfers_that_wait_out_their_deadline_expire_and_their_seconds_have_no_goodput() {
+    let lab = Lab::new();
+    lab.write("faults.toml", "[[fault]]\nkind = 'pause'\nwho = 'all'\nat_s = 2\nfor_s = 12");
+    let options = "--rate 100 --seconds 6 --warm-up 1 --deadline-s 5 --faults faults.toml";
+    let report = lab.bench(&format!("--validators 4 {options}"));
+    assert!(report.expired > 0 && report.expired <= report.offered - report.acked, "{report}");
+    assert_eq!((report.worst_second_acked, report.latency_ms.p99), (Some(0), None));
+}
+
+#[test]
+fn the_simulator_refuses_a_slow_cpu_where_work_takes_no_cpu() {
+    let lab = Lab::new();
+    lab.write("faults.toml", "[[fault]]\nkind = 'slow-cpu'\nwho = [1]\nat_s = 1\namount = 50");
+    let sim = "sim --validators 4 --seeds 0 --faults faults.toml";
+    assert!(lab.expect(2, sim).contains("add --hosts or --cores"));
+    assert!(lab.expect(0, &format!("{sim} --cores 2")).contains("ms of a core taken"));
 }
 
 #[test]
@@ -413,6 +445,43 @@ fn each_host_rotates_the_keys_of_its_own_validators() {
     let report: Report = files::read_json(&lab.path("report.json")).unwrap();
     assert!(report.acked == report.offered && report.epochs > 1, "{report}");
     assert_eq!((report.faults[0].effects["new_keys_in_force"], report.logs_compared), (4, 4));
+}
+
+#[test]
+fn each_host_slows_its_own_validators_until_it_is_stopped() {
+    let hosts = Hosts(Lab::new());
+    let (lab, fine) = (&hosts.0, [Some(0); 2]);
+    let fault = |kind, rest| format!("[[fault]]\nkind = '{kind}'\nwho = [0, 3]\n{rest}\n");
+    let faults =
+        fault("slow-cpu", "at_s = 0\namount = 50") + &fault("pause", "at_s = 2\nfor_s = 4");
+    lab.write("faults.toml", &faults);
+    let port = Site::on_loopback(4).unwrap()[0].first_port;
+    let network = format!("--hosts 127.0.0.1,127.0.0.1 --first-port {port} --validators 4");
+    assert_eq!(hosts.step("prepare", &format!("{network} --wallets 1000")), fine);
+    assert_eq!(hosts.step("start", "--wait"), fine);
+    let start = (SystemTime::now() + Duration::from_secs(4)).duration_since(UNIX_EPOCH).unwrap();
+    let load =
+        format!("--start-at {} --rate 400 --seconds 7 --faults faults.toml", start.as_secs());
+    assert_eq!(hosts.step("load", &load), fine);
+
+    // The system itself must show the stops, also now that `load` has ended.
+    let is_ever_stopped = |home: &str| {
+        let id = std::fs::read_to_string(lab.path(&format!("{home}/pid"))).unwrap();
+        (0..500).any(|_| {
+            std::thread::sleep(Duration::from_millis(5));
+            std::fs::read_to_string(format!("/proc/{id}/stat")).unwrap().contains(") T ")
+        })
+    };
+    let homes = ["host0/validator-0", "host0/validator-1", "host1/validator-3"];
+    assert_eq!(homes.map(is_ever_stopped), [true, false, true]);
+
+    assert_eq!(hosts.step("check", "--summary #.json"), fine);
+    lab.expect(0, "merge 0.json 1.json --json report.json");
+    let report: Report = files::read_json(&lab.path("report.json")).unwrap();
+    assert!(report.acked == report.offered && report.faults[0].took_effect.unwrap(), "{report}");
+    assert_eq!(report.worst_second_acked, report.timeline[5..7].iter().map(|it| it.acked).min());
+    assert_eq!(report.timeline[5].acked, 0, "no throttle wakes a paused validator");
+    assert!(lab.expect(0, "stop --dir host0").contains("3 stopped"));
 }
 
 /// The second host cannot ask any validator itself, so it can only have been told.

@@ -19,6 +19,8 @@ pub enum Who {
     /// `"random:33"`: drawn from the run's seed. Every fault of a run draws from the same shuffle,
     /// so overlapping faults strike the same validators and stay within the tolerated third.
     Random(usize),
+    /// `"others:3"`: drawn from the other end of that shuffle, so they are those whom `random` spares.
+    Others(usize),
     /// `"all"`: the whole committee, whatever its size.
     All,
     /// `[0, 4, 7]`: these.
@@ -35,9 +37,12 @@ impl Who {
         let (candidates, count): (Vec<u16>, usize) = match self {
             Self::All => (everyone.collect(), validators),
             Self::Listed(listed) => (listed.clone(), listed.len()),
-            Self::Random(count) => {
+            Self::Random(count) | Self::Others(count) => {
                 let mut shuffled: Vec<u16> = everyone.collect();
                 shuffled.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+                if matches!(self, Self::Others(_)) {
+                    shuffled.reverse();
+                }
                 (shuffled, *count)
             }
             Self::NextLeaders(count) => {
@@ -58,7 +63,9 @@ impl Who {
     pub(crate) fn check(&self, validators: usize) -> Result<(), Error> {
         let fits = match self {
             Self::All => true,
-            Self::NextLeaders(count) | Self::Random(count) => (1..=validators).contains(count),
+            Self::NextLeaders(count) | Self::Random(count) | Self::Others(count) => {
+                (1..=validators).contains(count)
+            }
             Self::Listed(listed) => {
                 !listed.is_empty() && listed.iter().all(|&index| usize::from(index) < validators)
             }
@@ -72,6 +79,7 @@ impl fmt::Display for Who {
         match self {
             Self::NextLeaders(count) => write!(out, "next-leaders:{count}"),
             Self::Random(count) => write!(out, "random:{count}"),
+            Self::Others(count) => write!(out, "others:{count}"),
             Self::All => write!(out, "all"),
             Self::Listed(listed) => write!(out, "{listed:?}"),
         }
@@ -85,9 +93,10 @@ impl FromStr for Who {
         match text.split_once(':').map(|(rule, count)| (rule, count.parse())) {
             Some(("next-leaders", Ok(count))) => Ok(Self::NextLeaders(count)),
             Some(("random", Ok(count))) => Ok(Self::Random(count)),
+            Some(("others", Ok(count))) => Ok(Self::Others(count)),
             None if text == "all" => Ok(Self::All),
             _ => Err(Error::Invalid(format!(
-                "who = {text:?}: write \"next-leaders:N\", \"random:N\", \"all\" or a list of indices"
+                "who = {text:?}: write \"next-leaders:N\", \"random:N\", \"others:N\", \"all\" or a list of indices"
             ))),
         }
     }
@@ -128,6 +137,17 @@ mod tests {
     fn next_leaders_are_distinct_and_made_up_to_the_number() {
         assert_eq!(Who::NextLeaders(2).resolve(7, 0, &[5, 5, 1, 3]), [1, 5]);
         assert_eq!(Who::NextLeaders(3).resolve(7, 0, &[6]), [0, 1, 6]);
+    }
+
+    #[test]
+    fn the_others_depend_on_the_seed_and_are_never_among_the_random() {
+        let draw = |who: &str, seed| who.parse::<Who>().unwrap().resolve(31, seed, &[]);
+        assert_ne!(draw("others:3", 1), draw("others:3", 2));
+        for seed in 0..20 {
+            let mut all = [draw("random:10", seed), draw("others:21", seed)].concat();
+            all.sort_unstable();
+            assert_eq!(all, Vec::from_iter(0..31));
+        }
     }
 
     #[test]

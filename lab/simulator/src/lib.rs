@@ -29,7 +29,7 @@ mod watch;
 mod world;
 
 pub use campaign::run_seeds;
-pub use report::{Failure, Run, Spread, Summary};
+pub use report::{Failure, Run, Service, Spread, Summary};
 pub use scenario::{Scenario, Situation, Widening};
 pub use surroundings::Trace;
 pub use world::simulate;

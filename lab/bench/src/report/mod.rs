@@ -41,6 +41,11 @@ pub struct Report {
     pub refused: u64,
     /// The rest.
     pub unanswered: u64,
+    /// Those among the last two that were still waiting at their deadline. Early reports lack it.
+    #[serde(default)]
+    pub expired: u64,
+    /// The fewest receipts in a whole second of the sending period, after warm-up.
+    pub worst_second_acked: Option<u64>,
     /// Receipts a second over the sending period, after warm-up.
     pub acked_per_s: f64,
     /// From intended send time to verified receipt, of all offered after warm-up.
@@ -49,6 +54,12 @@ pub struct Report {
     pub region_latency_ms: BTreeMap<String, Quantiles>,
     /// The worst of those p99s.
     pub worst_region_p99_ms: Option<f64>,
+    /// As `latency_ms`, but only of those that were acked. Early reports lack this and the next.
+    #[serde(default)]
+    pub accepted_latency_ms: Quantiles,
+    /// From intended send time until the SDK told its caller of a refusal, after warm-up.
+    #[serde(default)]
+    pub refusal_latency_ms: Quantiles,
     /// The worst p99 of any one client, which is one bank.
     pub worst_client_p99_ms: Option<f64>,
     /// The p99 of the client that offered the most.
@@ -87,7 +98,7 @@ pub struct Report {
 }
 
 /// Ranks of a distribution in milliseconds; absent where that rank was never acked.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the names say it all")]
 pub struct Quantiles {
     pub p50: Option<f64>,
@@ -131,6 +142,9 @@ pub struct FaultReport {
     pub victims: Vec<u16>,
     /// What those who carried it out counted.
     pub effects: BTreeMap<String, u64>,
+    /// For a slow CPU: the measured part of the victims' time that it took.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_taken_percent: Option<f64>,
     /// Whether the counts prove that it happened. Absent if it was caused from outside.
     pub took_effect: Option<bool>,
 }
@@ -149,8 +163,11 @@ impl Report {
             run.usage.iter().filter(|(one, _)| is_honest(**one)).map(|(_, usage)| usage).collect();
         let ended = |how| traffic.endings.get(&how).copied().unwrap_or(0);
         let acked = ended(Counted::Applied) + ended(Counted::Rejected);
-        let mut all = Latencies::new(3);
-        traffic.by_region.values().for_each(|region| all.merge(region));
+        let [all, refusals] = [&traffic.by_region, &traffic.refusals_by_region].map(|regions| {
+            let mut all = Latencies::new(3);
+            regions.values().for_each(|region| all.merge(region));
+            all
+        });
         let named = |(&region, latencies): (&usize, &Latencies)| {
             (layout.placement.regions()[region].clone(), Quantiles::of(latencies))
         };
@@ -171,11 +188,15 @@ impl Report {
             rejected: ended(Counted::Rejected),
             refused: ended(Counted::Refused),
             unanswered: ended(Counted::Unanswered),
+            expired: traffic.expired,
+            worst_second_acked: traffic.worst_second_acked(&run.workload),
             acked_per_s: traffic.steadily_acked as f64
                 / (run.workload.seconds - run.workload.warm_s()),
             latency_ms: Quantiles::of(&all),
             region_latency_ms: traffic.by_region.iter().map(named).collect(),
             worst_region_p99_ms: worst_p99_ms(traffic.by_region.values()),
+            accepted_latency_ms: Quantiles::of(&all.only_acked()),
+            refusal_latency_ms: Quantiles::of(&refusals),
             worst_client_p99_ms: worst_p99_ms(clients()),
             largest_client_p99_ms: worst_p99_ms(clients().max_by_key(|it| it.offered())),
             smallest_client_p99_ms: worst_p99_ms(clients().min_by_key(|it| it.offered())),
@@ -223,11 +244,20 @@ impl FaultReport {
                 saw("processes_killed") && saw("disk_bytes_lost")
             }
             FaultKind::Equivocate => saw("connections_with_twins"),
+            FaultKind::SlowCpu => saw("stops_seen"),
             FaultKind::Crash => saw("processes_killed"),
             _ => effects.values().any(|&count| count > 0),
         };
         let (fault, victims) = (strike.fault.clone(), strike.victims.clone());
-        Self { fault, victims, effects, took_effect: (!strike.from_outside).then_some(proven) }
+        let times_us = effects.get("stopped_us").zip(effects.get("throttled_us"));
+        let cpu_taken_percent = times_us.map(|(&part, &whole)| 100.0 * part as f64 / whole as f64);
+        Self {
+            fault,
+            victims,
+            effects,
+            cpu_taken_percent,
+            took_effect: (!strike.from_outside).then_some(proven),
+        }
     }
 }
 

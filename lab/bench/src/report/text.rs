@@ -13,8 +13,16 @@ impl Display for Report {
         let mut row = |name: &str, text: &str| writeln!(out, "{name:<12}{text}");
         row("transfers", &self.endings())?;
         let per_s = HumanCount(self.acked_per_s as u64);
-        row("throughput", &format!("{per_s} acked a second by {validators} validators"))?;
+        let worst = self.worst_second_acked.map_or("-".into(), |it| HumanCount(it).to_string());
+        row(
+            "throughput",
+            &format!(
+                "{per_s} acked a second by {validators} validators; {worst} in the worst second"
+            ),
+        )?;
         row("latency", &self.latency_ms.to_string())?;
+        row("accepted", &self.accepted_latency_ms.to_string())?;
+        row("refused", &self.refusal_latency_ms.to_string())?;
         row("p99, ms", &self.tails())?;
         self.banks.first().map(|worst| row("worst bank", &worst.to_string())).transpose()?;
         row("generator", &format!("late by {}", self.generator_lag_ms))?;
@@ -49,12 +57,12 @@ impl Report {
     }
 
     fn endings(&self) -> String {
-        let [offered, acked, rejected, refused, unanswered] =
-            [self.offered, self.acked, self.rejected, self.refused, self.unanswered]
+        let [offered, acked, rejected, refused, unanswered, expired] =
+            [self.offered, self.acked, self.rejected, self.refused, self.unanswered, self.expired]
                 .map(HumanCount);
         format!(
             "{offered} offered, {acked} acked ({rejected} of them rejected), \
-             {refused} refused, {unanswered} unanswered"
+             {refused} refused, {unanswered} unanswered; {expired} expired"
         )
     }
 }
@@ -100,6 +108,9 @@ impl Display for Bank {
 impl Display for FaultReport {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         write!(out, "{} of {:?} at {} s: ", self.fault.kind, self.victims, self.fault.at_s)?;
+        self.cpu_taken_percent
+            .iter()
+            .try_for_each(|it| write!(out, "took {it:.0}% of the CPU; "))?;
         match self.took_effect {
             None => write!(out, "caused from outside"),
             Some(true) => write!(out, "{}", list(&self.effects)),

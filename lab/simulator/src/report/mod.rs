@@ -1,6 +1,7 @@
 //! What one run showed, and what many did.
 
 mod page;
+mod service;
 mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use tidewater_checker::{Submission, Violation};
 use tidewater_protocol::{Block, Timestamp};
 use tidewater_scenario::FaultKind;
 
+pub use self::service::Service;
 pub use self::summary::{Failure, Spread, Summary};
 use crate::meter::{Effects, Traffic};
 use crate::profile::Profile;
@@ -32,6 +34,8 @@ pub struct Run {
     pub last_ready_at: Timestamp,
     /// How each distinct transfer ended.
     pub submissions: Vec<Submission>,
+    /// What their callers met with.
+    pub service: Service,
     /// For each honest validator.
     pub traffic: Vec<Traffic>,
     /// What all validators sent, by kind of message.

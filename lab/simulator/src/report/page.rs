@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use crate::profile::Usage;
-use crate::{Run, Scenario};
+use crate::{Run, Scenario, Spread};
 
 /// How many of the busiest hosts are named.
 const BUSIEST: usize = 4;
@@ -50,6 +50,7 @@ impl Page<'_> {
             wait_ms(0.99),
             1e3 * worst_s,
         )?;
+        row(out, "callers", self.service().into_iter())?;
         let stages = profile.stages.iter().map(|(stage, &(time, count))| {
             format!("{stage:?} {}", (time / count.max(1)).as_millis()).to_lowercase()
         });
@@ -84,6 +85,21 @@ impl Page<'_> {
         row(out, "leaders", tenures)
     }
 
+    fn service(&self) -> [String; 4] {
+        let Self(Run { service, .. }, scenario) = self;
+        let waits = |name: &str, waits: &Spread| match waits.if_any() {
+            Some(it) => format!("{name} after {:.0}/{:.0} ms", it.quantile(0.5), it.quantile(0.99)),
+            None => format!("none {name}"),
+        };
+        let worst = service.worst_second_acked.map_or("-".into(), |count| count.to_string());
+        [
+            waits("accepted", &service.accepted_ms),
+            waits("refused", &service.refusal_ms),
+            format!("{} expired", service.expired * u64::from(scenario.weight)),
+            format!("{worst} acked in the worst second"),
+        ]
+    }
+
     fn costs(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let Self(run, scenario) = self;
         let mean = run.profile.mean_usage();
@@ -110,6 +126,10 @@ impl Page<'_> {
             )
         });
         row(out, "busiest", busiest)?;
+        let starved = scenario.starved_hosts();
+        for (validator, usage) in hosts.iter().filter(|(it, _)| starved.contains(&it.0)) {
+            row(out, &format!("starved {validator}"), threads(usage))?;
+        }
         hosts.first().map_or(Ok(()), |(_, usage)| row(out, "the first", threads(usage)))
     }
 

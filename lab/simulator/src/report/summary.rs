@@ -35,6 +35,16 @@ pub struct Summary {
     pub transfers: BTreeMap<&'static str, u64>,
     /// Of the acked transfers, outages included.
     pub latency_ms: Spread,
+    /// [Until the receipt](crate::Service::accepted_ms), of those that were not refused first.
+    #[serde(serialize_with = "Spread::serialize_if_any")]
+    pub accepted_latency_ms: Spread,
+    /// [Until the first refusal](crate::Service::refusal_ms).
+    #[serde(serialize_with = "Spread::serialize_if_any")]
+    pub refusal_latency_ms: Spread,
+    /// Those that were still waiting at their deadline, and never got a receipt.
+    pub expired: u64,
+    /// The least of [each run's](crate::Service::worst_second_acked).
+    pub worst_second_acked: Option<u64>,
     /// Figures that each run has one of.
     pub figures: BTreeMap<&'static str, Spread>,
     /// All that was sent, by kind of message.
@@ -67,7 +77,7 @@ pub struct Failure {
 }
 
 /// A distribution, kept to four significant digits.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Spread(BTreeMap<u64, u64>);
 
 impl Spread {
@@ -86,6 +96,19 @@ impl Spread {
             seen >= rank
         });
         found.map_or(0.0, |(bits, _)| (f64::from_bits(bits << 39) * 1e3).round() / 1e3)
+    }
+
+    fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&bits, count)| *self.0.entry(bits).or_default() += count);
+    }
+
+    /// `None` if there are no values, so that "no refusal" does not read as "refused at once".
+    pub fn if_any(&self) -> Option<&Self> {
+        (!self.0.is_empty()).then_some(self)
+    }
+
+    fn serialize_if_any<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.if_any().serialize(serializer)
     }
 
     fn landmarks(&self) -> [(&'static str, f64); 5] {
@@ -158,6 +181,11 @@ impl Summary {
             *self.transfers.entry(ending).or_default() += 1;
         }
         run.latencies(0.0..f64::MAX).for_each(|it| self.latency_ms.add(it.as_millis() as f64));
+        self.accepted_latency_ms.merge(&run.service.accepted_ms);
+        self.refusal_latency_ms.merge(&run.service.refusal_ms);
+        self.expired += run.service.expired;
+        let both = [self.worst_second_acked, run.service.worst_second_acked];
+        self.worst_second_acked = both.into_iter().flatten().min();
     }
 
     fn add_figures(&mut self, run: &Run) {
@@ -199,6 +227,14 @@ impl fmt::Display for Summary {
         let Self { runs, failed_runs, simulated_s, events, transfers, .. } = self;
         writeln!(out, "{:32}{transfers:?}", "transfers")?;
         writeln!(out, "{:32}{}", "latency_ms", self.latency_ms)?;
+        for (name, text) in [
+            ("accepted_latency_ms", self.accepted_latency_ms.if_any().map(Spread::to_string)),
+            ("refusal_latency_ms", self.refusal_latency_ms.if_any().map(Spread::to_string)),
+            ("expired", Some(self.expired.to_string())),
+            ("worst_second_acked", self.worst_second_acked.map(|it| it.to_string())),
+        ] {
+            writeln!(out, "{name:32}{}", text.as_deref().unwrap_or("-"))?;
+        }
         writeln!(out, "{:32}{}(seed {})", "ack_gap_s", self.ack_gap_s, self.longest_ack_gap_seed)?;
         self.figures.iter().try_for_each(|(name, spread)| writeln!(out, "{name:32}{spread}"))?;
         let total_bytes = self.bytes_by_kind.values().sum::<u64>() as f64;

@@ -184,6 +184,8 @@ impl<'a> World<'a> {
         let flights = clients.close();
         let firsts = flights.iter().filter(|flight| !flight.is_repeat);
         let submissions: Vec<_> = firsts.clone().map(|flight| flight.submission).collect();
+        let heard = firsts.clone().map(|flight| (flight.submission, flight.told_busy_at));
+        let service = crate::Service::new(self.around.scenario, origin, heard);
         let progress = Progress::new(origin, &submissions, &stability.outages);
         let mut violations = std::mem::take(&mut self.around.watch.violations);
         if violations.is_empty() && is_all_promised {
@@ -206,6 +208,7 @@ impl<'a> World<'a> {
             duration: self.around.now().since(origin),
             last_ready_at: meter.last_ready_at,
             submissions,
+            service,
             traffic: honest.map(|validator| meter.traffic[validator.as_usize()]).collect(),
             bytes_by_kind: meter.bytes_by_kind.clone(),
             signature_work: meter.signature_work(),

@@ -57,6 +57,9 @@ pub const EXECUTE: Cost = cost(200.0, 0.71);
 pub const STORING_PART: f64 = 0.1;
 pub const READ_US: f64 = 100.0;
 pub const KEEPER_US_PER_TRANSFER: f64 = 0.15;
+/// To write chunks, make cuts and fill the archive. It was measured later than the rest, so only
+/// [starved](crate::Scenario::starved) scenarios pay it.
+pub const CHUNKER_US_PER_TRANSFER: f64 = 1.1;
 /// For each transfer of a request.
 pub const API: Cost = cost(24.0, 2.0);
 /// For each transfer of a block.

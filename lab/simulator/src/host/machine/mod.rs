@@ -25,6 +25,7 @@ use self::stages::Stages;
 use self::thread::Thread;
 use self::traffic::Traffic;
 use self::workers::{Work, Workers};
+use super::Condition;
 use crate::event::{HostId, Request, Task};
 use crate::surroundings::{Frame, Surroundings};
 
@@ -65,7 +66,12 @@ pub struct Machine {
 
 impl Machine {
     /// `None` if the scenario's hosts are ideal.
-    pub fn new(id: HostId, committee: Arc<Committee>, world: &Surroundings<'_>) -> Option<Self> {
+    pub fn new(
+        id: HostId,
+        committee: Arc<Committee>,
+        condition: Condition,
+        world: &Surroundings<'_>,
+    ) -> Option<Self> {
         let cores = world.scenario.hardware.cores?;
         let workers = Workers::new(cores);
         let weights = Thread::all(workers.count()).map(|(thread, _)| thread.weight());
@@ -75,13 +81,20 @@ impl Machine {
             cpu: Cpu::new(cores, world.scenario.slowness(id.validator), weights),
             traffic: Traffic::new(world.everyone().count()),
             workers,
-            neighbours: Neighbours::new(world.scenario.is_crowded(id.validator)),
+            neighbours: Neighbours::new(
+                world.scenario.is_crowded(id.validator),
+                condition.cpu_share_lost,
+            ),
             stages: Stages::new(id.validator),
             checking_thread: Thread::Worker(0),
             log_written_at: Timestamp(0),
             measured_until: world.now(),
             is_step_scheduled: false,
         })
+    }
+
+    pub fn set_condition(&mut self, condition: Condition) {
+        self.neighbours.fault_share = condition.cpu_share_lost;
     }
 
     /// Jobs that have not begun are dropped.
@@ -159,6 +172,9 @@ impl Machine {
         let transfers = part * count * world.scenario.weight();
         self.spend(Thread::Executor, costs::EXECUTE.of(transfers), Task::Execute);
         self.cpu.charge(Thread::Keeper.index(), costs::KEEPER_US_PER_TRANSFER * transfers);
+        if world.scenario.hardware.is_starved {
+            self.cpu.charge(Thread::Chunker.index(), costs::CHUNKER_US_PER_TRANSFER * transfers);
+        }
     }
 
     pub fn write_votes(&mut self) {

@@ -19,11 +19,12 @@ pub enum Thread {
     Serve,
     Keeper,
     Api,
+    Chunker,
     Worker(usize),
 }
 
 impl Thread {
-    const SINGLE: [(Self, &str); 12] = [
+    const SINGLE: [(Self, &str); 13] = [
         (Self::Tunnel, "tunnel"),
         (Self::Client, "client"),
         (Self::Link(Lane::Control), "link-control"),
@@ -36,6 +37,7 @@ impl Thread {
         (Self::Serve, "serve"),
         (Self::Keeper, "keeper"),
         (Self::Api, "api"),
+        (Self::Chunker, "chunker"),
     ];
 
     /// In the order of [`Self::index`].
@@ -55,6 +57,7 @@ impl Thread {
             Self::Serve => 9,
             Self::Keeper => 10,
             Self::Api => 11,
+            Self::Chunker => 12,
             Self::Worker(number) => Self::SINGLE.len() + number,
         }
     }
@@ -62,7 +65,11 @@ impl Thread {
     /// Follows from the niceness that the node gives the thread.
     pub fn weight(self) -> f64 {
         let priority = match self {
-            Self::Worker(_) | Self::Link(Lane::Batches) | Self::Log | Self::Serve => Priority::Bulk,
+            Self::Worker(_)
+            | Self::Link(Lane::Batches)
+            | Self::Log
+            | Self::Serve
+            | Self::Chunker => Priority::Bulk,
             Self::Keeper => Priority::Upkeep,
             _ => Priority::Prompt,
         };

@@ -102,16 +102,19 @@ pub fn capacity_third_down(mut scenario: Scenario) -> Scenario {
     by_a_third(scenario, &[Crash], 0.0)
 }
 
-fn measured(scenario: &Scenario) -> Range<f64> {
+pub fn measured(scenario: &Scenario) -> Range<f64> {
     scenario.workload.warm_s()..scenario.workload.seconds
 }
 
+pub fn carried(run: &Run, seconds: Range<f64>) -> Figure {
+    let offered = run.submissions.iter().filter(|it| run.sent_in(seconds.clone())(it)).count();
+    let share = run.acked_per_s(seconds.clone()) * (seconds.end - seconds.start) / offered as f64;
+    Figure("carried_over_offered", share, FULL_RATE..f64::INFINITY)
+}
+
 pub fn full_rate(scenario: &Scenario, run: &Run) -> Vec<Figure> {
-    let offered = run.submissions.iter().filter(|it| run.sent_in(measured(scenario))(it)).count();
-    let seconds = scenario.workload.seconds - scenario.workload.warm_s();
-    let share = run.acked_per_s(measured(scenario)) * seconds / offered as f64;
     let mut figures = all_acked(scenario, run);
-    figures.push(Figure("carried_over_offered", share, FULL_RATE..f64::INFINITY));
+    figures.push(carried(run, measured(scenario)));
     figures
 }
 
@@ -169,11 +172,11 @@ pub fn backlog_cleared(scenario: &Scenario, run: &Run) -> Vec<Figure> {
     figures
 }
 
-fn worst_second(run: &Run, seconds: Range<f64>) -> f64 {
+pub fn worst_second(run: &Run, seconds: Range<f64>) -> f64 {
     let starts_s = (seconds.start as u32..seconds.end as u32).map(f64::from);
     starts_s.map(|from_s| run.wait_s(0.99, run.sent_in(from_s..from_s + 1.0))).fold(0.0, f64::max)
 }
 
-fn at_most(name: &'static str, value: f64, limit: f64) -> Figure {
+pub fn at_most(name: &'static str, value: f64, limit: f64) -> Figure {
     Figure(name, value, 0.0..limit)
 }
