@@ -488,6 +488,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-31, second half: the admin port had no login](known-31-the-admin-port-had-no-login.md)
 - [known-32: among many heavy clients, light ones get no favour](known-32-light-clients-in-a-crowd.md)
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md)
+- [hosts-1: with a third down, the slowest survivor sets the pace](hosts-1-the-slowest-survivor-sets-the-pace.md)
 - [known-34: nobody got whole after all had lost one file of state](known-34-state-that-every-member-lost.md)
 - [known-35: a stranger's statement of coded history was slow](known-35-a-strangers-slow-statement.md)
 - [known-36: memory that the bound left out](known-36-memory-beyond-the-bound.md)
@@ -732,3 +733,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [books-3: `cancel` denied an applied settlement](books-3-a-settlement-without-a-claim.md)
 - [books-4: `cancel` called an earlier gateway's rejection paid](books-4-an-old-gateways-rejection.md)
 - [books-8: an old order that met an open book was taken for a rejection](books-8-an-old-order-meets-an-open-book.md)
+- [books-9: a running Java outbox paid what its folder had called rejected](books-9-a-rejection-that-another-process-told.md)
+- [wild-2: the connector's feed fell behind, and its status said 200](wild-2-a-slow-feed-counted-as-healthy.md)
+- [wild-3: a follower tried every other validator before its own again](wild-3-a-follower-did-not-come-back.md)
+- [wild-4, -7, -8, -11, -12: the connector assumed too much of its way to PostgreSQL](wild-4-connections-were-taken-to-be-usable.md)
+- [wild-5, -6, -13: the connector lacked the validator's care as a process](wild-5-only-the-validator-had-a-service-s-care.md)
+- [wild-9: forked Python workers read each other's answers](wild-9-forked-workers-shared-sockets.md)
