@@ -13,7 +13,7 @@ data:
     admin = { listen = "0.0.0.0:7402" }
     log = { format = "json" }
     # Keep these in step with the container's resources.
-    resources = { cores = 4, memory_mib = 32768 }
+    resources = { cores = 4, memory_mib = 49152 }
     # Set this to "s3://bucket/prefix". An archive on the same volume is lost with it.
     # For a folder on a volume of its own, remove `needs_marker`, and create the marker there.
     archive = { location = "/var/lib/tidewater/archive", needs_marker = false }
@@ -72,8 +72,8 @@ spec:
           image: tidewater:0.1.0
           args: [node, --config, /etc/tidewater/config/node.toml]
           resources:
-            requests: { cpu: "4", memory: 36Gi }
-            limits: { memory: 36Gi }
+            requests: { cpu: "4", memory: 52Gi }
+            limits: { memory: 52Gi }
           # The ports open once the state is loaded. This allows an hour for that.
           startupProbe:
             httpGet: { path: /health, port: 7402 }
