@@ -4,13 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_history::{Archive, Caching, Chunk, FileId, Item, Shelf};
-use tidewater_protocol::{Batch, Block, BlockDigest, Commit, CommitCertificate, CutNumber, Height};
+use tidewater_protocol::{
+    Batch, Block, BlockDigest, Commit, CommitCertificate, Cut, CutNumber, Height,
+};
 use tidewater_storage::{Error, Store, VotingEntry};
 
 use super::{Folder, unless_spoiled};
 
 /// Batches are synced in groups of this size.
 const GROUP_BYTES: usize = 8 << 20;
+/// Votes run ahead of commits, by far fewer blocks than this. So an ending just below the last cut may
+/// have certificates from beyond it.
+const VOTES_AHEAD: u64 = 1_024;
 
 impl Folder<'_> {
     /// Where the blocks of an ending go on from.
@@ -28,7 +33,10 @@ impl Folder<'_> {
     pub(super) fn take_endings(&mut self) -> Result<(), Error> {
         let reached = self.last_cut().0.max(self.store.checkpoints()?.pop().unwrap_or_default());
         let mut endings = self.archive.endings_up_to(self.store.epoch())?;
-        endings.retain(|(height, _)| *height >= reached);
+        endings.retain(|(height, name)| {
+            let is_of_this_epoch = Archive::epoch_of_ending(name) == Some(self.store.epoch());
+            *height >= reached || (is_of_this_epoch && *height + VOTES_AHEAD >= reached)
+        });
         if !endings.is_empty() {
             // Peers may have sent these blocks, without having their batches.
             let own = (self.last_cut().0.next().0..).map(|it| self.store.block(Height(it)));
@@ -44,6 +52,7 @@ impl Folder<'_> {
             match unless_spoiled(self.take_log(name, takes_votes.then_some(*height)))? {
                 Some(true) if self.is_trial => self.take_votes()?,
                 Some(true) => tracing::info!(ending = name, "took up the archive"),
+                Some(false) if *height < reached => {}
                 is_ours => self.pass_over(name, is_ours),
             }
             if self.is_trial && self.lacks_something {
@@ -130,7 +139,11 @@ impl Folder<'_> {
             // After blocks that are not in the log, only the batches of those before them count.
             let is_own = is_sound && items.is_own();
             match item? {
-                Item::Cuts(cuts) => is_sound &= !cuts.iter().any(|cut| self.contradicts(cut)),
+                Item::Cuts(cuts) => {
+                    let differs = |cut: &Cut| matches!(self.table.get(cut.number), Ok(Some(own)) if own != *cut);
+                    is_sound &= !cuts.last().is_some_and(differs)
+                        && !cuts.iter().any(|it| self.contradicts(it));
+                }
                 Item::Blocks(blocks, proof) if is_sound => {
                     is_sound = self.take_blocks(&mut tip, &mut unproven, blocks, proof)?;
                 }
@@ -193,13 +206,16 @@ impl Folder<'_> {
             *tip = self.start();
         }
         let (root, first) = (self.epochs.newest().root(), tip.0);
-        for block in blocks.into_iter().filter(|block| block.height() >= first) {
+        for block in blocks {
             let own = (block.height(), block.digest());
-            if own != *tip && (block.height(), block.header().parent) != (tip.0.next(), tip.1) {
-                return Ok(false);
-            }
             // The one or the other is of a log that `accept-loss` has undone.
             if matches!(self.store.block(own.0), Ok(Some(held)) if held.digest() != own.1) {
+                return Ok(false);
+            }
+            if own.0 < first {
+                continue;
+            }
+            if own != *tip && (block.height(), block.header().parent) != (tip.0.next(), tip.1) {
                 return Ok(false);
             }
             *tip = own;

@@ -73,6 +73,18 @@ fn a3_a_restored_folder_takes_up_an_archive_that_is_ahead_only_in_its_votes() {
     assert!(records(&rig).ends_with(&records(&stopped)[1..]));
 }
 
+/// Seed 2023 of the simulator's recovering seeds.
+#[test]
+fn a3_a_cut_that_peers_have_led_to_hides_no_vote_of_an_ending_below_it() {
+    let history = History::new();
+    let stopped = stopped_after_a_vote(&history);
+    let mut restored = voter(&history, HEIGHT);
+    restored.run_sealed_to(HEIGHT + 4);
+    assert!(restored.cuts().len() > stopped.cuts().len());
+    let rig = takes_up(restored, &stopped, None);
+    assert_eq!(records(&rig).last(), records(&stopped).last());
+}
+
 #[test]
 fn a6_the_stop_of_a_restored_folder_hides_no_vote_in_the_archive() {
     let history = History::new();
