@@ -70,4 +70,4 @@ The waits are still growing when the load ends, so a longer `--seconds` gives a 
 
 Goodput is about at its limit. The waits are far off, because the SDK tells its caller "busy" only after 15 s (F16).
 
-**Not measured:** five minutes with a third down, five times the capacity, unequal banks, and any of these files on real processes.
+**Not measured:** five minutes with a third down, five times the capacity, unequal banks, and any of these files on real processes under a heavy load.
