@@ -16,6 +16,8 @@ The date is the start of the scrub's last full round. Our first plan stopped the
 | Let the scrub read the write log too | Up to a gigabyte more in each minute of a young network. |
 | Name the earlier of the round and the last review, and review at least as often as the scrub goes round | Chosen. With the default age it reads nothing more. |
 
+A test from outside found the date 29 days in the future, after clocks had been that far ahead. The ledger's clock then runs at half speed, so the answer now counts twice the age back from the true date.
+
 `?within=` does not hurry the scrub. A page that only reads must not let its callers load the disk.
 Turns and amendments keep their older test, which excuses a history of over 83 TB. Otherwise all members would lose their turns on the same day.
 

@@ -42,6 +42,8 @@ For the same reason only the furthest of the older endings gives votes: `--drop-
   A trial now ends at its first find, and no commit is verified or stored twice.
 - **That an ending below the last cut has nothing to add.** One seed in 700, number 2023, halted. Two restored members caught up from a peer, to a block that made a cut. Their endings were a block lower, and held the certificate that their marks needed.
   Endings now count from 1,024 blocks before the last cut.
+- **That a block's timestamp is its date.** A test from outside had set the ledger's time an hour ahead. Undone blocks then seemed to be from after the acceptance, and a waiting member took all 20 undone payments back out of its archive.
+  Dates are compared now, also where a start judges a backup.
 - **That a folder which has a seal has its cuts.** Peers send their newest seal to a validator that is far behind, and the rebuild then skipped the archive's. We found that by reading.
 - **That a further seal is always welcome.** Now that a healthy validator looks too, the seal of an undone log would have stopped it as forked. A seal that contradicts the folder is passed over.
 

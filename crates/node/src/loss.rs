@@ -153,11 +153,10 @@ pub(crate) fn highest_rank(store: &Store) -> Result<Rank, NodeError> {
     Ok(voted.max(end_of_log(store).1.map(|it| it.rank())).unwrap_or_default())
 }
 
-/// That of the newest final block in the folder.
+/// That of the newest final block in the folder. Its timestamp may be ahead (T2).
 pub(crate) fn newest_date(store: &Store) -> Option<Timestamp> {
-    let (cut, committed) = end_of_log(store);
-    let block = committed.and_then(|it| store.block(it.height).ok()?);
-    block.map(|it| it.header().timestamp).or(cut.map(|it| it.last_timestamp))
+    let block = end_of_log(store).1.and_then(|it| store.block(it.height).ok()?);
+    block.map(|it| it.date()).or_else(|| Some(store.handovers().pop()?.statement.last.date()))
 }
 
 /// The newest cut, and the last commit of this epoch from there on. A start reads none beyond a gap.

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 
-use tidewater_protocol::{CutNumber, Timestamp};
+use tidewater_protocol::{CutNumber, Now, Timestamp};
 
 use crate::parts::Parts;
 
@@ -29,6 +29,8 @@ impl Wholeness {
     pub(crate) fn of(parts: &Parts, within: Duration) -> Self {
         let (history, reader) = (parts.history(), &parts.queries.reader);
         let (lost, since) = (reader.lost_cuts(), reader.read_since());
+        let now = parts.clock.now();
+        let since = since.map(|it| earliest_date_of(it, now));
         let within = within.min(parts.store.options().max_scrub_age);
         match (history.refill_blocks, since) {
             _ if !lost.is_empty() => Self::Lost(lost),
@@ -36,9 +38,7 @@ impl Wholeness {
                 Self::Archiving(obstacle)
             }
             (0, _) if !history.is_whole => Self::CatchingUp,
-            (0 | 1, Some(since)) if parts.clock.now().ledger.since(since) > within => {
-                Self::Unread(since)
-            }
+            (0 | 1, Some(since)) if now.date.since(since) > within => Self::Unread(since),
             (0, Some(since)) => Self::Whole(since),
             (blocks, _) => Self::Refilling(blocks.max(1)),
         }
@@ -73,6 +73,12 @@ impl fmt::Display for Wholeness {
     }
 }
 
+/// When the ledger's clock can have shown `time`. While that is ahead, it runs at half speed (T2).
+fn earliest_date_of(time: Timestamp, now: Now) -> Timestamp {
+    let age = now.ledger.since(time) * if now.ledger > now.date { 2 } else { 1 };
+    Timestamp(now.date.0.saturating_sub(age.as_micros() as u64))
+}
+
 /// As in "0 to 3, 7".
 fn runs(cuts: &[CutNumber]) -> String {
     let name = |run: &[CutNumber]| match run {
@@ -87,6 +93,18 @@ fn runs(cuts: &[CutNumber]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn w15_a_ledger_that_is_ahead_makes_no_evidence_seem_newer() {
+        let [hour, date] = [3_600_000_000, 1_800_000_000_000_000];
+        let now = Now::from(Timestamp(date));
+        assert_eq!(earliest_date_of(Timestamp(date - hour), now), Timestamp(date - hour));
+        let ahead = Now { ledger: Timestamp(date + 500 * hour), ..now };
+        assert_eq!(
+            earliest_date_of(Timestamp(date + 499 * hour), ahead),
+            Timestamp(date - 2 * hour)
+        );
+    }
 
     #[test]
     fn w21_lost_cuts_are_named_in_runs_and_not_without_end() {

@@ -182,7 +182,7 @@ impl<'a> Folder<'a> {
     fn take_handovers(&mut self, shuns_undone: bool) -> Result<(), Error> {
         while let Some(Some(handover)) =
             unless_spoiled(self.archive.handover(self.store.epoch().next()))?
-            && !(shuns_undone && self.may_be_undone(handover.statement.last.timestamp))
+            && !(shuns_undone && self.may_be_undone(handover.statement.last.date()))
             && self.epochs.extend(handover.clone()).is_ok()
             && self.gains()
         {

@@ -57,8 +57,7 @@ impl Folder<'_> {
             return Err(spoiled());
         };
         let is_of_this_epoch = seal.statement.epoch == self.store.epoch();
-        let date = newest.last().map(|cut| cut.last_timestamp).unwrap_or_default();
-        if self.shuns_undone && is_of_this_epoch && self.may_be_undone(date) {
+        if self.shuns_undone && is_of_this_epoch && self.may_hold_undone_blocks(name) {
             return Ok(false);
         }
         let Some(hashes) = self.verify_table(&seal, &newest)? else { return Ok(false) };

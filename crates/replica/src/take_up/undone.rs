@@ -20,27 +20,27 @@ pub struct Undone {
 }
 
 impl Folder<'_> {
-    /// For a block of the folder's newest epoch.
+    /// For a block of the folder's newest epoch. Its timestamp would not do, since that may be ahead (T2).
     pub(super) fn may_be_undone(&self, date: Timestamp) -> bool {
         let newest = self.epochs.hashes().last().unwrap_or(self.epochs.first().genesis_hash());
         self.undone.is_some_and(|it| it.handover == newest && date <= it.until)
     }
 
-    /// An ending with any block from after the loss was written by a folder that had accepted it.
-    pub(super) fn may_hold_undone_blocks(&self, ending: &str) -> bool {
+    /// An ending or a seal with any block from after the loss was written by a folder that had accepted it.
+    pub(super) fn may_hold_undone_blocks(&self, object: &str) -> bool {
         let newest_date = |item| match item {
-            Item::Blocks(blocks, _) => blocks.last().map(|it| it.timestamp()),
+            Item::Blocks(blocks, _) => blocks.last().map(|it| it.date()),
             Item::Votes(votes) => {
                 let entry = |(epoch, keep_until, body)| VotingEntry { epoch, keep_until, body };
                 let entries = Vec::from_iter(votes.into_iter().map(entry));
                 votes::records(&entries, self.store.epoch())
                     .into_iter()
-                    .filter_map(|it| Some(it.block?.timestamp()))
+                    .filter_map(|it| Some(it.block?.date()))
                     .max()
             }
             _ => None,
         };
-        let dates = || self.archive.items(ending).map_while(Result::ok).filter_map(newest_date);
+        let dates = || self.archive.items(object).map_while(Result::ok).filter_map(newest_date);
         self.may_be_undone(Timestamp::default()) && dates().all(|it| self.may_be_undone(it))
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{Epoch, Height, Round, codec};
+use tidewater_protocol::{Block, BlockHeader, Epoch, Height, Round, codec};
 use tidewater_replica::{Undone, take_up};
 use tidewater_validator::{VotingRecord, Write};
 
@@ -199,6 +199,27 @@ fn h12_in_the_epoch_of_a_loss_only_what_has_gone_on_since_is_taken_up() {
         assert_eq!(rig.store.last_commit_height().unwrap(), Some(Height(height)));
         assert_eq!(records(&rig), records(&voter(&history, height)));
     }
+}
+
+#[test]
+fn h12_a_ledger_that_is_ahead_lets_no_undone_block_pass_for_a_later_one() {
+    let mut history = History::new();
+    let mut parent = history.network.committee.root().digest;
+    for block in &mut history.blocks {
+        let date = Some(block.timestamp() - Duration::from_secs(3_600));
+        let header = BlockHeader { parent, date, ..*block.header() };
+        *block = Block::new(header, block.certificates().to_vec()).into();
+        parent = block.digest();
+    }
+    let stopped = stopped_after_a_vote(&history);
+    let until = history.block(Height(HEIGHT + 1)).date();
+    let undone = Undone { handover: history.network.committee.genesis_hash(), until };
+    for height in [3, HEIGHT - 1, HEIGHT] {
+        let mut rig = start(voter(&history, height), &stopped, Some(undone));
+        assert_eq!(seconds_to_restart(&mut rig), None);
+    }
+    let until = history.block(Height(3)).date();
+    takes_up(voter(&history, 3), &stopped, Some(Undone { until, ..undone }));
 }
 
 #[test]
