@@ -49,7 +49,8 @@ For the same reason only the furthest of the older endings gives votes: `--drop-
 
 ## Checks
 
-The simulator has [recovering seeds](../lab/simulator/README.md#recoveries). None failed among 300 of four validators, 80 of seven and 60 of two, nor among 250 fresh wide seeds and 60 coded ones.
+The simulator has [recovering seeds](../lab/simulator/README.md#recoveries). They found two of the wrong guesses above. After those fixes, none failed among 900 of four validators, nor among 100 wide seeds.
+Before the second, 340 with two, five or seven validators and 60 coded seeds had held.
 The scripts that found strain-1 and strain-3 pass on two cores.
 
 ## What is left
