@@ -1,7 +1,7 @@
 //! A reference is paid once, whatever becomes of the folder that remembers it.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tidewater_client::{
@@ -195,6 +195,62 @@ fn each_no_that_was_told_outlasts_a_loss_and_then_its_folder() {
     // No file and no block has that rejection (docs/promises.md).
     send("UNTOLD", "").json(0);
     folder.assert_balance("new.key", 501);
+}
+
+/// Its copy ends before the entry that is lost, and no new epoch begins. So the book shows it no loss.
+#[test]
+fn a_running_outbox_heeds_what_another_process_has_told_before_a_loss() {
+    let (folder, runtime) = (Folder::new(), tokio::runtime::Runtime::new().unwrap());
+    let (localnet, go_back) = network_that_can_go_back(&folder);
+    let (client, key) = (runtime.block_on(async { folder.client() }), folder.wallet(ALICE));
+    let outbox = Outbox::new(client.clone(), folder.path("shared"));
+    runtime.block_on(outbox.ready(&[key.id()])).unwrap();
+    let send = format!("--json send --from {ALICE} --to {BOB} --amount 9000000 --reference KEY");
+    folder.run(&format!("{send} --outbox shared")).json(3);
+    let _localnet = go_back(localnet);
+    let answer = runtime.block_on(async {
+        while outbox.book(key.id()).catch_up().await.is_err() {}
+        let sign = async |transfer: &Transfer| key.cosign(transfer).map_err(OutboxError::from);
+        outbox.submit(&order(&folder, &client, "KEY", 1).await, sign).await
+    });
+    folder.assert_balance(BOB, BOBS_BALANCE);
+    assert!(answer.unwrap_err().to_string().contains("accepted a loss"));
+}
+
+#[test]
+fn a_horizon_hides_only_the_earlier_debits_beyond_it_and_only_while_it_is_given() {
+    let (folder, runtime) = (Folder::new(), tokio::runtime::Runtime::new().unwrap());
+    let _localnet = folder.localnet(1);
+    let (client, key) = (runtime.block_on(async { folder.client() }), folder.wallet(PROVIDER));
+    let pay_plainly = |name, currency| {
+        runtime.block_on(async {
+            let mut order = client.order(folder.wallet(BOB).id(), currency, 10_000).await;
+            order.reference = Reference::from_text(name).unwrap();
+            let receipt = client.submit(key.sign(&order).unwrap()).await.unwrap();
+            assert_eq!(receipt.entry().outcome, Outcome::Applied);
+        });
+    };
+    let found = |horizon: Option<Duration>| {
+        let outbox = Outbox::new(client.clone(), folder.path("outbox"));
+        let outbox = horizon.into_iter().fold(outbox, Outbox::with_horizon);
+        ["OLD", "NEW", "PESOS"].map(|it| {
+            let wallets = [key.id()];
+            let finding = outbox.find(&wallets, Reference::from_text(it).unwrap());
+            runtime.block_on(finding).unwrap().is_some()
+        })
+    };
+    pay_plainly("OLD", Currency::USD);
+    std::thread::sleep(Duration::from_secs(15));
+    let between = Instant::now();
+    std::thread::sleep(Duration::from_secs(15));
+    pay_plainly("NEW", Currency::USD);
+    assert_eq!(found(Some(between.elapsed())), [false, true, false]);
+    pay_plainly("PESOS", "MXN".parse().unwrap());
+    assert_eq!(found(Some(between.elapsed())), [false, true, true]);
+    folder.run(&format!("--json cancel --from {PROVIDER} --reference OPENS")).json(0);
+    assert_eq!(found(Some(between.elapsed())), [false, true, true]);
+    assert_eq!(found(None), [true; 3]);
+    assert_eq!(found(Some(between.elapsed())), [true; 3]);
 }
 
 #[test]

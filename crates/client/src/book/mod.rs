@@ -54,7 +54,7 @@ struct Shared {
 pub(crate) struct Snapshot {
     copy: Copy,
     /// When its head was asked for.
-    began: Instant,
+    pub began: Instant,
     /// It changes whenever the log may have lost entries that it had.
     pub lineage: u64,
     is_damaged: AtomicBool,

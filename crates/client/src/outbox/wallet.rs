@@ -1,11 +1,11 @@
 //! All that an outbox knows of one wallet's keys: its book, and the answers in the folder.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Acquire, Ordering::Release};
 use std::time::{Duration, Instant};
 
+use parking_lot::RwLock;
 use tidewater_protocol::{BookEntry, Receipt, Reference, Transfer, TransferId, Verified, WalletId};
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 
 use super::OutboxError;
 use super::carry::Debt;
@@ -28,8 +28,10 @@ pub(super) struct Wallet {
     pub carried_mark: PathBuf,
     pub debt: Debt,
     has_files: OnceCell<bool>,
-    /// The book's lineage when `told` was last read. The first is 1.
-    told_at: AtomicU64,
+    /// When the catch-up began after which `told` was last read.
+    told_at: RwLock<Option<Instant>>,
+    /// Calls that wait together share one reading of it.
+    told_turn: Mutex<()>,
 }
 
 /// What a folder may have for a key.
@@ -53,19 +55,24 @@ impl Wallet {
             book: Book::new(client.clone(), id, stem, horizon),
             debt: Debt::default(),
             has_files: OnceCell::new(),
-            told_at: 0.into(),
+            told_at: RwLock::default(),
+            told_turn: Mutex::default(),
         }
     }
 
-    /// Catches up as far as is asked, and gives the book's lineage. After a loss, another process
-    /// may have told what the book no longer has.
+    /// Catches up as far as is asked, and gives the book's lineage. Another process may have told
+    /// what a loss has then undone. A copy that never had that entry shows no loss, so each catch-up counts.
     pub async fn catch_up(&self, moment: Option<Instant>) -> Result<u64, OutboxError> {
-        let lineage = self.book.snapshot(moment).await?.lineage;
-        if self.told_at.load(Acquire) < lineage {
-            Box::pin(self.told.load()).await?;
-            self.told_at.fetch_max(lineage, Release);
+        let snapshot = self.book.snapshot(moment).await?;
+        let is_due = || *self.told_at.read() < Some(snapshot.began);
+        if is_due() {
+            let _turn = self.told_turn.lock().await;
+            if is_due() {
+                Box::pin(self.told.load()).await?;
+                *self.told_at.write() = Some(snapshot.began);
+            }
         }
-        Ok(lineage)
+        Ok(snapshot.lineage)
     }
 
     /// Whether an outbox of any SDK has used the folder for this wallet. Each names its copy after it.
