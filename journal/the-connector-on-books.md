@@ -6,7 +6,7 @@
 ## Several wallets
 
 Every order claims its key in one group wallet's book, which replaces group keys, markers, links and the 45 s wait. A connector with one wallet takes that one, and its database remembers the choice.
-We did not let a connector with several pick the first: two copies with different lists would pick differently, and pay a key twice. It refuses to start instead, as does one that lacks the wallet which its database names.
+We did not let a connector with several pick the first: two copies with different lists would pick differently, and pay a key twice. It refuses to start instead, also if its database names one ([books-10](bugs/books-10-two-group-wallets.md)).
 
 A tester then found two faults, books-2 and books-1.
 
@@ -50,6 +50,9 @@ The cost is one receipt for each call, and one needless stop for a new database 
 
 No rule on texts can tell `Kohi-27` after `Ianuali-27` from next month's payroll. The program that made the file knows how many payments are new, and their sum. So a new run must state both, as NACHA and pain.001 files do, and a note ties its name to its rows.
 That replaced about 1,000 lines of guesses and the turns between files. Two checks on quotes stayed: we deleted one, and a file that is not valid CSV then passed a dry run. Of 67 rewritings of a sample file, as spreadsheets and editors save it, none was misread.
+
+**`--dry-run` shows the file's count and total,** although those would pass. A refused run hides them, since whoever is refused is tempted to copy them. A dry run is asked for, and is the only way to see by how much a file differs from its source.
+Hiding them would protect nobody, since any spreadsheet adds a column, and it would break programs that read the total as 5a038357's manual showed.
 
 **What is left.** A user who copies the figures from `--dry-run` has no protection, and neither has one who pays the same respelled file under a second name with its full count.
 

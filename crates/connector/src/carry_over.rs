@@ -108,9 +108,11 @@ impl CarryOver<'_> {
             orders.retain(|it| it.belongs_to(self.wallet));
             return self.outbox.carry_over(self.wallet, orders).await;
         }
-        // No claim in this book would stop another wallet's order that is still under way.
-        let now = self.client.now().await;
-        let is_open = |it: &&EarlierOrder| it.order.deadline() > now && !it.belongs_to(self.wallet);
+        // No claim in this book would stop another wallet's order that is still under way. Only the
+        // ledger's own time shows that one is not, since this machine's clock may be fast.
+        let now = self.client.confirm_present().await?;
+        let is_open =
+            |it: &&EarlierOrder| it.order.deadline() >= now && !it.belongs_to(self.wallet);
         let open = Vec::from_iter(orders.iter().filter(is_open).map(|it| it.order.clone()));
         let outlast = |order: Transfer| async move {
             match self.client.resolve(&order).await {
@@ -168,6 +170,11 @@ impl CarryOver<'_> {
 }
 
 impl Store {
+    /// Whether an earlier release has paid from it.
+    pub async fn has_earlier_answers(&self) -> sqlx::Result<bool> {
+        Ok(self.name_of_answers().await?.is_some())
+    }
+
     /// What tells them from those of any other database, if there are any.
     async fn name_of_answers(&self) -> sqlx::Result<Option<String>> {
         let select = query_scalar::<_, String>(

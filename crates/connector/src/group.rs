@@ -30,17 +30,17 @@ pub enum GroupError {
         may be one of these. To pay a key once for each wallet instead, add --keys-per-wallet"
     )]
     Unnamed,
-    /// It lacks the key of the wallet that the database names.
+    /// Its wallets are no longer just the one that the database names.
     #[error(
-        "this database's connector has kept its keys in the book of {0}; give that wallet's key file as \
-        --group-key. With another one, or with --keys-per-wallet, those keys can be paid again"
+        "this database's connector has kept its keys in the book of {0}. Give every copy the same \
+        --group-key. Unless that is this wallet's, or it stays a --key, those keys can be paid again"
     )]
-    NoKey(WalletId),
+    Changed(WalletId),
 }
 
 impl Store {
-    /// The given group wallet, else the one that the database names, else the only wallet. The database
-    /// names it from then on, so that no change of `--key` changes it.
+    /// The given group wallet, else the only wallet. The database names it from then on, so that no change
+    /// of `--key` changes it unnoticed. That name chooses none, since another copy's database may have another.
     pub async fn group(
         &self,
         given: Option<WalletId>,
@@ -54,10 +54,10 @@ impl Store {
             let text: Option<String> = select.fetch_one(&self.readers).in_time().await?;
             let named = text.as_deref().map(str::parse).transpose().map_err(sqlx::Error::decode)?;
             let only = wallets.first().copied().filter(|_| wallets.len() == 1);
-            let wallet = given.or(named).or(only).ok_or(GroupError::Unnamed)?;
-            if given.is_none() && !wallets.contains(&wallet) {
-                return Err(GroupError::NoKey(wallet));
-            }
+            let unchanged = only.filter(|&it| named.is_none_or(|named| named == it));
+            let wallet = given
+                .or(unchanged)
+                .ok_or(named.map_or(GroupError::Unnamed, GroupError::Changed))?;
             if named == Some(wallet) {
                 return Ok(Group::Under(wallet));
             }

@@ -33,7 +33,7 @@ pub struct Connect {
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
     /// The key file of the group wallet, which needs an account. Every order claims its idempotency key
-    /// in that wallet's book too, so give every copy the same [default: the one that the database names].
+    /// in that wallet's book too, so give every copy the same [default: the only wallet of --key].
     #[arg(long, value_name = "FILE")]
     group_key: Option<PathBuf>,
     /// Have no group wallet. Each wallet can then pay the same idempotency key.
@@ -43,7 +43,7 @@ pub struct Connect {
     #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
     outbox: Option<PathBuf>,
     /// Read only this last stretch of time of the books, such as `35d`. An older key is then paid again
-    /// if the outbox lacks it [default: all].
+    /// if the outbox lacks it. It does not apply to a database with an earlier release's payments [default: all].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration)]
     horizon: Option<Duration>,
@@ -149,9 +149,11 @@ impl Connect {
             true => Group::PerWallet,
             false => store.group(group_key.as_ref().map(|it| it.wallet), &own).await?,
         };
+        // Only the books show the keys that an earlier release has paid.
+        let is_upgraded = store.has_earlier_answers().await?;
         let options = PayerOptions {
             folder: self.outbox.unwrap_or_else(|| handovers.with_file_name(OUTBOX)),
-            horizon: self.horizon,
+            horizon: self.horizon.filter(|_| !is_upgraded),
             group,
             group_key: group_key.map(|it| it.key),
             store: Some(store.clone()),

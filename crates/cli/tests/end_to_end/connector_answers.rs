@@ -4,8 +4,10 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tidewater_protocol::{Action, Currency, Leg, Reference, Signatory};
 
 use crate::connector::{Connector, TOKEN};
+use crate::connector_keys::payment;
 use crate::harness::{ALICE, BOB, Folder, Localnet, Process, eventually};
 use crate::pay_file::balance;
 use crate::postgres::Postgres;
@@ -139,4 +141,89 @@ fn those_of_5a038357_with_its_vetoes_and_a_rejection_that_a_loss_has_undone() {
         repeat(&connector, &calls(&folder, "undone")[0]);
         assert_eq!(connector.call("watched/unproven", None).1, json!([]));
     }
+}
+
+/// Each set of options gets the databases as their release left them, and a ledger without their notes.
+fn with_other_options(sample: &str, first_port: u16) {
+    let group = format!("--group-key {ALICE} --horizon 1s");
+    for options in ["--keys-per-wallet", "--keys-per-wallet --horizon 1s", &group] {
+        let (_turn, folder) = (take_turn(first_port), unpack(sample));
+        let (_localnet, postgres) = (folder.localnet(4), restore(&folder));
+        let before = balance(&folder);
+        let url = format!("--database {}", postgres.url);
+        for (name, database) in [("sqlite", ""), ("postgres", &url)] {
+            let keys = format!("--key {ALICE} --key {CAROL} --trust-wal --outbox {name}");
+            let connector = Connector::start(&folder, &format!("{keys} {database} {options}"));
+            for call in calls(&folder, name) {
+                if options == group {
+                    repeat(&connector, &call);
+                } else if call["status"] == 200 {
+                    repeat_as_its_wallet(&folder, &connector, &call);
+                }
+            }
+        }
+        assert_eq!(balance(&folder), before, "{options}");
+    }
+}
+
+fn repeat_as_its_wallet(folder: &Folder, connector: &Connector, call: &Value) {
+    let [path, key] = ["path", "key"].map(|it| call[it].as_str().unwrap());
+    let answer = settled(|| connector.order(path, key, call["body"].clone()));
+    assert_eq!(answer, (200, call["answer"].clone()), "{key}");
+    let alice = folder.wallet(ALICE).id().to_string();
+    let from = call["body"]["from"].as_str().unwrap_or(&alice);
+    let found = settled(|| connector.call(&format!("payments?reference={key}&from={from}"), None));
+    assert_eq!(found.1, call["found"], "{key}");
+}
+
+#[test]
+fn those_of_b1e7e849_with_keys_per_wallet_or_a_horizon() {
+    with_other_options("b1e7e849-answers", 6720);
+}
+
+#[test]
+fn those_of_5a038357_with_keys_per_wallet_or_a_horizon() {
+    with_other_options("5a038357-answers", 6740);
+}
+
+/// An earlier release has stored Carol's order, and was stopped. That order lands during the repeat.
+fn with_an_old_order_in_flight(options: &str, repeated_from: &str) -> u16 {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let (_localnet, runtime) = (folder.localnet(1), tokio::runtime::Runtime::new().unwrap());
+    let database = format!("--database {}", postgres.url);
+    drop(Connector::start(&folder, &database));
+    let (client, key) = (runtime.block_on(async { folder.client() }), folder.wallet(CAROL));
+    let (from, to) = (key.id(), folder.wallet(BOB).id());
+    let legs = vec![Leg { from, to, currency: Currency::USD, amount: 100 }];
+    let signers = vec![Signatory::first_key_of(from)];
+    let mut order = runtime.block_on(client.order_for(signers, Action::Pay { legs }));
+    order.reference = Reference::from_text("KEY").unwrap();
+    order.deadline = (runtime.block_on(client.now()) + Duration::from_secs(50)).claiming(1);
+    let old = order.unsigned().unwrap();
+    let [reference, id, bytes] =
+        [&order.reference.0[..], &old.id().0, old.bytes()].map(hex::encode);
+    let row = format!(r"'\x{reference}', 0, '\x{id}', '\x{bytes}', 2");
+    assert_eq!(postgres.ask(&format!("INSERT INTO orders VALUES ({row})")), "INSERT 0 1\n");
+
+    let before = balance(&folder);
+    let connector =
+        Connector::start(&folder, &format!("--key {ALICE} --key {CAROL} {database} {options}"));
+    runtime.spawn(async move {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        client.submit(key.cosign(&old).unwrap()).await.unwrap();
+    });
+    let answer = settled(|| connector.order("payments", "KEY", payment(&folder, repeated_from)));
+    runtime.block_on(async { folder.client().resolve(&order.unsigned().unwrap()).await.unwrap() });
+    assert_eq!(balance(&folder), before + 100);
+    answer.0
+}
+
+#[test]
+fn an_old_order_in_flight_and_its_repeat_are_paid_once() {
+    let [under_alice, under_carol] = [ALICE, CAROL].map(|it| format!("--group-key {it}"));
+    assert_eq!(with_an_old_order_in_flight(&under_alice, ALICE), 409);
+    assert_eq!(with_an_old_order_in_flight(&under_alice, CAROL), 200);
+    // Here the ledger decides between the two.
+    assert!([200, 409].contains(&with_an_old_order_in_flight(&under_carol, ALICE)));
+    assert_eq!(with_an_old_order_in_flight("--keys-per-wallet", CAROL), 200);
 }

@@ -280,12 +280,28 @@ fn a_database_keeps_its_group_wallet_while_wallets_come_and_go() {
         Connector::start(&folder, options).order("payments", key, payment(&folder, from)).0
     };
     assert_eq!(pay(&format!("--key {first}"), "FIRST", first), 200);
-    assert_eq!(pay(&format!("--key {added} --key {first}"), "ADDED", added), 200);
+    let both = format!("--key {added} --key {first} --group-key {first}");
+    assert_eq!(pay(&both, "ADDED", added), 200);
     assert_eq!(pay(&format!("--key {first}"), "ADDED", first), 409);
     // Another wallet's connector on this database would not share its keys.
     let errors = refusal(&folder, &format!("--key {added}"), &[]);
     assert!(errors.contains(&folder.wallet(first).id().to_string()), "{errors}");
     assert_eq!(pay(&format!("--key {added} --group-key {first}"), "FIRST", added), 409);
+}
+
+/// Under different group wallets, two copies would both pay a key that they get at once.
+#[test]
+fn two_copies_that_began_with_different_wallets_take_no_group_wallet_from_their_databases() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let wallets @ [one, other] = &wallets(&folder);
+    for first in wallets {
+        let database = format!("--database sqlite:{first}.db?mode=rwc");
+        drop(Connector::start(&folder, &format!("--key {first} {database}")));
+        let errors = refusal(&folder, &format!("--key {one} --key {other} {database}"), &[]);
+        let named = folder.wallet(first).id().to_string();
+        assert!(errors.contains("the same --group-key") && errors.contains(&named), "{errors}");
+    }
 }
 
 #[test]
