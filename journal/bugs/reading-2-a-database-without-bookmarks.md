@@ -23,4 +23,9 @@ So a credit that it skipped before that leaves the same database and log as one 
 ## Closed
 
 The database lacks the fact, so the feed asks. After the upgrade it stops, lists each such wallet with the position from which it is complete, and goes on once the bank has watched those again or acknowledged. `also_for_a_wallet_that_has_no_movement_yet` has lost its mark.
-5a038357 left no mark on the databases that it migrated. We stop those that still show their origin, by a webhook's old position, an early order, or a wallet that counts from before the feed's beginning. For the rest the changelog has a step.
+5a038357 left no mark on the databases that it migrated. We first stopped only those that still showed their origin, by a webhook's old position, an early order, or a wallet that counts from before the feed's beginning. That let the others miss a credit in silence.
+
+The test is now the other way round: the feed stops unless the database shows that it was *not* b1e7e849's. That migration set `feed.earliest` to the feed's position, which is at or after each wallet's `since`.
+Only going back lowers it, and never below the lowest `since`: a watch and a rewind take a wallet along, and a reading again begins at a watched wallet's. So a database whose `earliest` is below every `since` began under 5a038357.
+The price is one needless acknowledgement for a database of 5a038357 that has watched one wallet from its very beginning. We also list every wallet now, and not only those before the first bookmark: the reading again could put that bookmark before a wallet's `since`.
+The test is `also_if_5a038357_has_migrated_the_database_and_left_no_sign_of_its_origin`.

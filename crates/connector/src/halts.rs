@@ -22,8 +22,8 @@ pub enum Halt {
     LostCall(Position),
     /// An earlier release did not note when it began to watch these wallets.
     #[error(
-        "b1e7e849 has written this database. If the members accepted a loss while it ran, some wallets \
-        may lack their first movements: /v1/watched/unproven lists them. Watch those again with a \
+        "b1e7e849 may have written this database. If the members accepted a loss while it ran, some \
+        wallets may lack their first movements: /v1/watched/unproven lists them. Watch those again with a \
         `from`. If there was no such loss, post `{{\"wallets\": [], \"acknowledge\": 0}}` to /v1/watched"
     )]
     Unproven,

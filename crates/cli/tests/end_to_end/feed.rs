@@ -325,6 +325,28 @@ fn also_for_a_wallet_that_has_no_movement_yet() {
     wait_for(&connector, &["25.00", "2.00", "3.00"]);
 }
 
+/// It has no movement and no order, so nothing in it differs from a database that 5a038357 began there.
+#[test]
+fn also_if_5a038357_has_migrated_the_database_and_left_no_sign_of_its_origin() {
+    let folder = Folder::new();
+    let _localnet = after_a_loss_without_bookmarks(&folder, CAROL, CAROL);
+    let migration = include_str!("../../../connector/src/schema/13.sql");
+    shell(&folder, "rm connector.db");
+    copy_to_an_old_database(
+        &folder,
+        &format!(
+            "DELETE FROM movements; {migration} \
+            UPDATE feed SET steps = 13, name = 'old', earliest = next_position;"
+        ),
+    );
+    let connector = Connector::start(&folder, "");
+    let (status, refusal) = connector.call("movements", None);
+    assert!(status == 503 && refusal.to_string().contains("watched/unproven"), "{refusal}");
+    let unproven =
+        [BOB, CAROL].map(|it| json!({ "wallet": folder.wallet(it).id(), "complete_from": 2 }));
+    assert_eq!(connector.call("watched/unproven", None).1, json!(unproven));
+}
+
 #[test]
 fn an_upgrade_files_nothing_from_before_a_wallet_was_watched() {
     let folder = Folder::new();
@@ -466,6 +488,28 @@ fn a_feed_without_a_key_goes_back_for_a_wallet_of_its_file() {
     let body = json!({ "wallets": [folder.wallet(BOB).id()], "from": 0 });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
     wait_for(&connector, &["25.00"]);
+}
+
+/// Nothing outside its machine knows of the lost line (docs/promises.md).
+#[test]
+fn also_for_a_line_that_a_restore_has_taken_from_that_file() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let start =
+        |wallets| Connector::start(&folder, &format!("--from 1 {}", watching(&folder, wallets)));
+    drop(start(&[BOB]));
+    shell(&folder, &format!("tar --ignore-failed-read -cf backup {WHOLE_MACHINE}"));
+    let second = start(&[BOB, CAROL]);
+    pay(&folder, CAROL, "1");
+    wait_for(&second, &["1.00"]);
+    drop(second);
+    shell(&folder, &format!("rm -rf {WHOLE_MACHINE}; tar -xf backup"));
+    pay(&folder, BOB, "2");
+    wait_for(&start(&[BOB]), &["2.00"]);
+    let again = start(&[BOB, CAROL]);
+    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 1 });
+    assert_eq!(again.call("watched", Some(body)).1["after"], 16);
+    wait_for(&again, &["1.00", "2.00"]);
 }
 
 #[test]

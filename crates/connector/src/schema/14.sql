@@ -21,12 +21,10 @@ ALTER TABLE feed ADD COLUMN acknowledged_until BIGINT;
 -- The wallets that b1e7e849 may have watched before their `since`, and filed through an accepted loss.
 CREATE TABLE IF NOT EXISTS unproven (wallet TEXT PRIMARY KEY);
 DELETE FROM unproven;
--- If 5a038357 has had the database in between, each of the last three terms shows that b1e7e849 made it.
+-- 5a038357 left no mark on those that it migrated. But it set `earliest` to the feed's position, and lowered
+-- that only as far as some wallet's `since`. So a database in which it is lower than all was not b1e7e849's.
 INSERT INTO unproven SELECT wallet FROM watched
-WHERE since > 0 AND since <= COALESCE((SELECT min(position) FROM bookmarks), since) AND EXISTS (
-    SELECT 1 FROM feed WHERE steps IS NULL OR last_delivered > 0
-    OR earliest > (SELECT min(since) FROM watched) OR EXISTS (SELECT 1 FROM orders WHERE format IS NULL)
-);
+WHERE since > 0 AND NOT EXISTS (SELECT 1 FROM feed WHERE earliest < (SELECT min(since) FROM watched));
 
 -- Each key that was told to be rejected or cancelled, with the wallet whose book must have it.
 CREATE TABLE IF NOT EXISTS told (
