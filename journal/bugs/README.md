@@ -739,3 +739,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [wild-4, -7, -8, -11, -12: the connector assumed too much of its way to PostgreSQL](wild-4-connections-were-taken-to-be-usable.md)
 - [wild-5, -6, -13: the connector lacked the validator's care as a process](wild-5-only-the-validator-had-a-service-s-care.md)
 - [wild-9: forked Python workers read each other's answers](wild-9-forked-workers-shared-sockets.md)
+- [books-10: two connectors with the same options paid a key twice](books-10-two-group-wallets.md)
+- [books-11: with `--horizon`, a connector paid again what its old database had paid](books-11-a-horizon-on-an-old-database.md)
+- [books-12: a running Rust outbox paid what its folder had called rejected](books-12-a-loss-that-a-copy-cannot-see.md)
+- [groups-1: each call reads the book of every wallet in the group](groups-1-a-read-for-each-wallet.md)
