@@ -209,6 +209,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Finding the checks that no test would miss](mutation-testing.md)
 - [A load generator that leaves the machine to the validators](load-generator.md)
 - [Checking a run that is too large to move](checking-from-outside.md)
+- [Trying to break the fixes for time, lone members, recoveries and old versions](breaking-the-roots.md)
 - [Slow log writes did not bring the collapse back](slow-log-writes.md)
 
 ## Bugs
