@@ -743,3 +743,4 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [books-11: with `--horizon`, a connector paid again what its old database had paid](books-11-a-horizon-on-an-old-database.md)
 - [books-12: a running Rust outbox paid what its folder had called rejected](books-12-a-loss-that-a-copy-cannot-see.md)
 - [groups-1: each call reads the book of every wallet in the group](groups-1-a-read-for-each-wallet.md)
+- [books-13: a Java outbox with a horizon stopped paying](books-13-a-horizon-after-the-last-earlier-debit.md)

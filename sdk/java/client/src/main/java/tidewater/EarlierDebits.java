@@ -37,6 +37,8 @@ record EarlierDebits<T>(Client client, Address wallet, BookEntry opening, Functi
     Optional<Anchor> newest = Optional.empty();
     long left = opening.debitCount();
     long newer = opening.position() + 1;
+    // An old count is signed only for the debit that follows it, so the newest block is always read.
+    long newerHeight = 0;
     for (long cursor = opening.position(); ; ) {
       JsonNode page = connection.getPatiently(path + cursor);
       for (JsonNode line : Json.list(page.path("records"))) {
@@ -46,12 +48,13 @@ record EarlierDebits<T>(Client client, Address wallet, BookEntry opening, Functi
         var anchor = Optional.of(new Anchor(left, receipt.position(), receipt.time()));
         if (anchor.equals(known)) {
           return new Reading<>(kept, newest.or(() -> known), true);
-        } else if (receipt.time().isBefore(since)) {
-          checkThatAllBeforeAreOld(left, receipt, newest.isEmpty() ? "" : "&next=" + newer);
+        } else if (receipt.time().isBefore(since) && receipt.height() < newerHeight) {
+          checkThatAllBeforeAreOld(left, receipt, "&next=" + newer);
           return new Reading<>(kept, newest, false);
         }
         newest = newest.or(() -> anchor);
         newer = receipt.position();
+        newerHeight = receipt.height();
         if (Payers.countsFor(wallet, record.transfer())) {
           keep.apply(record).ifPresent(kept::add);
         }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
@@ -165,6 +166,29 @@ class BookTest extends NetworkTest {
     }
     assertTrue(outbox("short").submit(invoice(client, "EARLIER", 1), NEVER).isApplied());
     assertTrue(outbox("short").submit(invoice(client, "OLD", 1), NEVER).isApplied());
+  }
+
+  /** The opening entry's cursor names the last debit of the one, and a credit after it of the other. */
+  @Test
+  void aHorizonAfterTheLastEarlierDebitStopsNoPayment() throws Exception {
+    useAWalletWithoutABook();
+    payPlainly("EARLIEST");
+    payPlainly("EARLIER");
+    Wallet provider = network.wallet("provider");
+    assertTrue(client.submit(client.order(bob, provider.address(), cents(1)).signedBy(bob.signer())).isApplied());
+    var credits = new ArrayList<CompletableFuture<Receipt>>();
+    for (int count = 0; count < 300; count++) {
+      credits.add(client.submitAsync(client.order(provider, bob.address(), cents(1)).signedBy(provider.signer())));
+    }
+    credits.forEach(it -> assertTrue(it.join().isApplied()));
+    Thread.sleep(7000);
+    for (Wallet payer : List.of(alice, bob)) {
+      for (String name : List.of("opens", "new")) {
+        Order order = client.order(payer, provider.address(), cents(1));
+        var outbox = new Outbox(client, folder.resolve(name), Duration.ofSeconds(5));
+        assertTrue(outbox.submit(order, it -> it.signedBy(payer.signer())).isApplied());
+      }
+    }
   }
 
   @Test
