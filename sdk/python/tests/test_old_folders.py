@@ -1,5 +1,6 @@
 """Each outbox gives the answers that an earlier release has left in its folder."""
 
+import json
 import os
 import signal
 import subprocess
@@ -7,6 +8,7 @@ from dataclasses import replace
 from functools import partial
 
 import payers
+import urllib3
 from conftest import BINARY
 from payers import Payer
 from test_references import TOO_MUCH, accept_loss, fund
@@ -178,3 +180,22 @@ def test_an_old_gateways_rejection_is_not_called_paid(localnet):
     record = Outbox(client, payer.folder).cancel(payer.wallet, reference("R"))
     assert (record.transfer.id, record.paid) == (rejection.id, False)
     assert "Nothing was paid" in localnet.run("cancel", "--from", payer.key, "--reference", "R")
+
+
+def test_a_connector_counts_one_wallets_payment_before_anothers_veto(localnet):
+    both = [Payer(localnet, "command", it) for it in ("bob", "carol")]
+    client, token = localnet.client(), "t" * 40
+    for name, (payer, other) in ("A", both), ("B", both[::-1]):
+        veto = {"to": other.wallet.address, "memo": b"rejected before version 6"}
+        assert not client.submit(old_order(other, name, 2**64 - 1, claims=True, **veto)).applied
+        assert client.submit(old_order(payer, name, 500, claims=True)).applied
+    words = f"--json connect --api-token {token} --listen 127.0.0.1:0 --group-key {both[0].key}"
+    command = [BINARY, *words.split(), *(f"--key={it.key}" for it in both)]
+    with subprocess.Popen(command, cwd=localnet.folder, stdout=subprocess.PIPE) as connector:
+        try:
+            url = json.loads(connector.stdout.readline())["url"] + "/v1/payments?reference="
+            headers = {"authorization": f"Bearer {token}"}
+            answers = [urllib3.request("GET", url + it, headers=headers, timeout=90) for it in "AB"]
+        finally:
+            connector.terminate()
+    assert [it.json()["status"] for it in answers] == ["applied"] * 2
