@@ -163,6 +163,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Paying through the connector, and from a file](connector-paying.md), which the next replaces
 - [Books: the ledger decides that a reference pays once](books.md)
 - [The Rust outbox on books](the-outbox-on-books.md)
+- [The Python outbox on books](books-in-python.md)
 - [The connector and `pay-file` on books](the-connector-on-books.md)
 - [Trying to break books](breaking-books.md)
 - [A review of paying through the connector, and of `pay-file`](review-of-the-connector.md)

@@ -744,3 +744,4 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [books-12: a running Rust outbox paid what its folder had called rejected](books-12-a-loss-that-a-copy-cannot-see.md)
 - [groups-1: each call reads the book of every wallet in the group](groups-1-a-read-for-each-wallet.md)
 - [books-13: a Java outbox with a horizon stopped paying](books-13-a-horizon-after-the-last-earlier-debit.md)
+- [books-14, books-15, books-16: what the attack on books left open](books-14-what-the-attack-left-open.md)
