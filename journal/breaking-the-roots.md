@@ -8,7 +8,7 @@ A preloaded library set each process's system clock. The old programs were the r
 | find | kind | what happened | state |
 |---|---|---|---|
 | Undone blocks come back | breaks H12 | Clocks had been an hour ahead, and were right again. A member that had accepted a loss waited for another, and its archive got the undone objects. It took them up, and all 20 undone payments were back. It compared the ledger's time of a block with the system clock's time of the acceptance. With the ledger's time right, they stayed out. | mended |
-| A true receipt is called forged | wrong answer | A loss undid the removal of a member, and a client took the lost handover ([loss-4](bugs/loss-4-a-lost-handover-stops-clients.md)). `receipt verify` and `verify` then exited with 7 for true files. They ignored the true handover that each file carries. | open, with loss-4 |
+| A true receipt is called forged | wrong answer | A loss undid the removal of a member, and a client took the lost handover ([loss-4](bugs/loss-4-a-lost-handover-stops-clients.md)). `receipt verify` and `verify` then exited with 7 for true files. They ignored the true handover that each file carries. | mended in both commands; open in the SDKs, with loss-4 |
 | `/whole` names a future date | wrong answer, minor | After a start 29 days ahead and a correction, it vouched for a date in the next month. The ledger's time then runs at half speed, so by reading `?within=` also accepts twice the age. | mended |
 | The threat model lacked a minute | document | `verify --received` takes what retired keys sign within 60 s. Those keys were copied while in use, so the rule is sound. | mended |
 

@@ -4,10 +4,10 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tidewater_client::{Client, ClientConfig, Endpoint, Network, SavedHandovers, Trust};
-use tidewater_protocol::{Digest, Genesis, Pass, PublicKey, ValidatorIndex};
+use tidewater_protocol::{Digest, Epochs, Genesis, Pass, PublicKey, ValidatorIndex};
 use tidewater_upgrade::format_2;
 
 use crate::files;
@@ -96,6 +96,16 @@ impl Chain {
         let trust = Trust { file: self.handovers.clone(), handover: None };
         let saved = Network::trusting(genesis.committee()?, trust)?.epochs().hashes().last();
         Ok(saved.into_iter().chain(self.trust_handover).collect())
+    }
+
+    /// Fails if a file's handovers are valid, and are not the known ones. Nothing then shows that it is forged.
+    pub fn check_no_rival(&self, file: &SavedHandovers, known: &Epochs) -> anyhow::Result<()> {
+        let Some(epoch) = file.rival_of(known, &self.trust()) else { return Ok(()) };
+        bail!(
+            "cannot verify it: two valid handovers begin epoch {epoch}, the file's and this machine's. One is \
+            forged, or an accepted loss has undone it. Ask a member for the newest handover's hash, and give \
+            that as --trust-handover, with a new --handovers file"
+        )
     }
 
     /// Comes before any verdict. A mistyped name must not let retired keys count again.

@@ -9,7 +9,7 @@ use tidewater_protocol::{
     CertifiedHandover, Epoch, Epochs, Handover, HandoverError, NetworkId, Receipt,
 };
 
-use crate::sync_name;
+use crate::{Trust, sync_name};
 
 const STATE_FOLDER: &str = ".local/state/tidewater";
 
@@ -68,6 +68,15 @@ impl SavedHandovers {
         let known = epochs.newest().epoch();
         let mut news = self.handovers.into_iter().skip_while(|it| it.statement.epoch <= known);
         news.try_for_each(|handover| epochs.extend(handover))
+    }
+
+    /// The first epoch for which these have another valid handover than `known`, unless the trusted handover
+    /// shows that they are the false ones. An accepted loss may have undone either.
+    pub fn rival_of(&self, known: &Epochs, trust: &Trust) -> Option<Epoch> {
+        let epoch = self.parts_from(&Self::of(known))?;
+        let mut theirs = Epochs::assume(known.first().clone(), Vec::new());
+        self.clone().add_to(&mut theirs).ok()?;
+        (trust.is_met_by(&theirs) || !trust.is_met_by(known)).then_some(epoch)
     }
 
     /// A file that does not exist holds none.

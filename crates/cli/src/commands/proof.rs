@@ -99,7 +99,9 @@ impl Verify {
         let mut epochs = self.connection.chain.open()?.1.epochs();
         let what = "a proof (for a receipt, use `tidewater receipt verify`)";
         let Saved { proof, chain } = files::read_json(&self.file, what)?;
+        let no_rival = self.connection.chain.check_no_rival(&chain, &epochs);
         let forged = |why: String| {
+            no_rival?;
             let value = json!({ "status": "forged", "message": why });
             output.show(&value, format!("NOT A VALID PROOF: {why}")).map(|()| Ending::Forged)
         };

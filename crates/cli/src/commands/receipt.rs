@@ -111,6 +111,7 @@ fn verify(
     options.check_exists()?;
     let Saved::<Verdict> { verdict, chain } = files::read_json(file, "a receipt")?;
     let mut epochs = network.epochs();
+    let no_rival = options.check_no_rival(&chain, &epochs);
     let followed = chain.add_to(&mut epochs);
     let is_reached =
         verdict.epoch() <= Some(epochs.newest().epoch()) && options.trust().is_met_by(&epochs);
@@ -128,6 +129,7 @@ fn verify(
             Err(why.context("cannot verify it"))
         }
         Err(why) => {
+            no_rival?;
             let value = json!({ "status": "forged", "message": why.to_string() });
             output.show(&value, format!("NOT A VALID RECEIPT: {why}"))?;
             Ok(Ending::Forged)

@@ -296,3 +296,27 @@ fn a_retired_key_and_one_liar_cannot_forge_a_receipt() {
     let verify = |known| folder.run(&format!("receipt verify expired.json --handovers {known}"));
     assert_eq!((verify("none.json").code, verify("after.json").code), (4, 7));
 }
+
+#[test]
+fn a_true_file_is_not_called_forged_by_a_client_that_holds_a_lost_handover() {
+    let folder = Folder::new();
+    drop(folder.localnet(4));
+    crate::feed::shell(&folder, "cp -a localnet image");
+    let localnet = folder.localnet(4);
+    // No member has the same index in both, so no signature fits the other committee.
+    amend(&folder, "lost", "--remove validator-0", &founders());
+    folder.run("--json governance status --handovers lost.json").json(0);
+    drop(localnet);
+    crate::feed::shell(&folder, "rm -r localnet; mv image localnet");
+    let _localnet = folder.localnet(4);
+    amend(&folder, "true", "--remove validator-3", &founders());
+    folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1 --receipt paid")).json(0);
+    folder.run(&format!("--json balance {BOB} --proof balance")).json(0);
+    for command in ["receipt verify paid", "verify balance"] {
+        assert_eq!(folder.run(command).code, 0);
+        let verdict = folder.run(&format!("{command} --handovers lost.json"));
+        assert_eq!(verdict.code, 1, "{}", verdict.output);
+        verdict.assert_fails_with("two valid handovers begin epoch 1");
+    }
+    assert!(!folder.path("lost.json.forgery").exists());
+}
