@@ -12,6 +12,9 @@ A preloaded library set each process's system clock. The old programs were the r
 | `/whole` names a future date | wrong answer, minor | After a start 29 days ahead and a correction, it vouched for a date in the next month. The ledger's time then runs at half speed, so by reading `?within=` also accepts twice the age. | mended |
 | The threat model lacked a minute | document | `verify --received` takes what retired keys sign within 60 s. Those keys were copied while in use, so the rule is sound. | mended |
 
+After the fixes, the scripts of the first three finds exited with 0. On bc76386c we also repeated the scripts of strain-1 and strain-3, 8 rounds of recoveries from 5a038357 with coded history, 12 flipped bits, a left-out member and two old losses. All held.
+By reading, `/whole` now doubles the age of all evidence while the ledger's time is ahead. So a large history can then be called `unread` although its scrub is on time.
+
 Smaller things, which we left:
 
 - While two of four clocks are stopped, every `/ready` says only `starting`.
@@ -54,9 +57,9 @@ Two of our own checks raised false alarms. One counted payments from before an o
 | `leaders_that_stretch_the_patience_drag_only_for_a_while` | As strict: version 6 gives it the lots that it had. Seed 0 of version 7 is judged by the next test, for 20 s in place of 45, and with 2.5 s more for each election that a liar wins. That excess is ordering-12. Ordering is the same in both versions. |
 | `losses.rs` | As strict. Its version 5 tests play an earlier release in order to pay, so G18 is off in them. `--alone` serves only to wait for a replay. The test of losses-1 has moved, and asks more. |
 | `clocks.rs` of the node, unloss-2 | The marks are gone, and the assertions are the same or stronger. |
-| The independent check | It no longer counts an order that lost a race in a book as a payment. Otherwise it only gains checks. |
+| The independent check | It no longer counts an order that lost a race in a book as a payment, since that moves nothing. One tampering now picks an applied entry, which it needs. By their diffs, both checkers' replays keep the old rules, and add those of books. |
 | `Submission::has_expired`, and the marks of hosts-1 | The first feeds only reports, and no check. The marks are on new runs, and a control without the third down must pass. |
-| The new tests in `lookout.rs` | Additions only. One test has moved there from `taking_up.rs`. |
+| The new tests in `lookout.rs` | Additions only. One test has moved there from `taking_up.rs`, with another set-up and the same limits. |
 | `scripts/upgrade-check` | As strict, and it gains three assertions. From b1e7e849 it demands the pause that G18 causes. |
 | Six deleted tests of upgrades | They needed samples of builds that were never released. Gaps in a conversion are still tested with format 4. The test of a late archive has moved to that format, and no longer renews receipts. |
 | The limit on reads in `old_statements.rs` | Lowered from 25 to 2, since a record costs a sixteenth. The client goes about as far over it. |
