@@ -10,6 +10,8 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 - By reading, a record of a loss that b1e7e849 wrote has no date, so a restored folder does not take its archive up by itself (tally-1). `accept-loss` does.
 - A folder that is restored from before a loss, and starts while its signer is away, can take up a later archive and then be refused by H12. A wipe mends that.
 - `/whole` says `lost` also while every holder's archive is only out of reach.
+- By reading, `/whole` doubles every age while the ledger's time is ahead of the clocks, so a large history may wrongly be called `unread`.
+- `scripts/upgrade-check localnet --commit eaedd3b` fails on one renewal of a receipt, by the script's own fault.
 - The simulator's recovering seeds found two halts in the new take-up, the second after 700 seeds. Run many more: `scripts/simulator-campaign --only recovering`.
 
 ## Books
