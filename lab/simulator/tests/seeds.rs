@@ -51,8 +51,10 @@ fn four_validators_keep_every_promise_under_every_kind_of_fault() {
     let summary = drawn(4, 0..200);
     // Only real processes can be wiped in turn. Drawn seeds do that with several faults.
     assert!(!summary.faults.contains_key(&FaultKind::WipeInTurn));
+    // Drawn hosts have no cores to take away. The starved situations do.
+    assert!(!summary.faults.contains_key(&FaultKind::SlowCpu));
     // Changes, and the lies about them, are drawn in `handovers.rs`.
-    assert_eq!(summary.faults.len(), FaultKind::LieToClients as usize - 5);
+    assert_eq!(summary.faults.len(), FaultKind::LieToClients as usize - 6);
     assert_eq!(summary.idle_faults(), []);
     for lie in ["badly signed batches", "false proofs", "bad shares", "garbled messages"] {
         assert!(summary.faults[&FaultKind::Forge].contains_key(lie), "no forger got to {lie}");
