@@ -28,9 +28,9 @@ A validator tells of its log only while it knows that no quorum has gone on with
 - **Count any message,** as the former rule did. Two restored members greet each other.
 - **Poll all the time.** It would spare the first reader of a stall one round trip. But 100 members would poll each other through every start and every stall, whether or not anybody reads.
 - **A poll for every read.** No lease, but a round trip and a trip to each signer for every old receipt.
-- **The same rule for handovers.** We built that first, and took it out. To accept a loss, operators must agree on the newest handover, and `governance status` fetches it from whichever members still run.
-  Those may be few, and have no quorum. The command would have printed the hash of genesis. So a lone member can still give a lost handover ([loss-4](bugs/loss-4-a-lost-handover-stops-clients.md)).
-  A client that takes it stops at the true one, as does one that learned it before the loss. A fix needs a way to ask for unwitnessed handovers on purpose.
+- **A rule of its own for handovers.** To accept a loss, operators must agree on the newest handover, and `governance status` fetches it from whichever members still run. Those may be few, and have no quorum.
+  So at first handovers needed no witnesses, and a table of four cases said when to give them. A lone member then gave a lost one ([loss-4](bugs/loss-4-a-lost-handover-stops-clients.md)).
+  Now they pass the same gate, the table is gone, and that one command asks for unwitnessed ones on purpose.
 
 ## What it costs
 

@@ -6,9 +6,12 @@
 
 **Cause.** It withheld its log, but not its handovers.
 
-**Fix.** H11 covers both. A validator that reaches too few peers therefore gives its handovers only 3 s after its start, and then gives a lost one too. **That part is still open,** and [the decision on witnesses](../witnesses.md) says why. `h11_nor_does_it_give_a_lost_handover` is marked.
+**Fix.** Handovers need [witnesses](../witnesses.md), as the log does. A first fix withheld them only while connected members kept silent, so a member that reached nobody gave a lost one after 3 s.
+`governance status` asks for unwitnessed ones when it cannot confirm the epoch, and keeps them out of the file that clients share.
+A former member needs no witnesses, since it has none and idle clients depend on it. So the steps for a lost handover wipe the members that it removed.
 
-**Test.** `losses::h3_a_member_that_returns_with_lost_handovers_harms_nobody_and_gives_no_void_receipt`.
+**Test.** `losses::h3_a_member_that_returns_with_lost_handovers_harms_nobody_and_gives_no_void_receipt`, `h11_nor_does_it_give_a_lost_handover`,
+and `only_an_operator_who_asks_for_them_gets_the_handovers_of_a_lone_member`.
 
 ## A true file was called forged
 
@@ -16,4 +19,7 @@ If the lost handover had changed members or keys, `receipt verify` and `verify` 
 They now exit with 1, and name the two valid handovers, unless `--trust-handover` shows that the file's is the false one. They write no evidence, or a stranger's file could stop a client.
 The test is `a_true_file_is_not_called_forged_by_a_client_that_holds_a_lost_handover`.
 
-The SDKs' verifiers still skip that handover. Java's and Python's have one error for a proof that is false and for one that they cannot verify, and its message then blames the signature.
+The three SDKs' verifiers skipped it too, and blamed the signature. They now compare first, and raise their error for two valid handovers, which is no verdict on the receipt.
+Comparing first also stops a void receipt of the lost epoch from passing under the true chain, where both epochs have the same keys.
+
+A client that learned the handover before it was lost cannot judge a file that has no handovers of its own: that looks like a forgery with retired keys. The steps for a lost handover delete its file.

@@ -100,7 +100,7 @@ pub trait Backend: Send + Sync + 'static {
     -> Result<bool, Unavailable>;
 
     /// Fails if the other members may have gone on without it. Its handovers may then be void (H11).
-    async fn confirm_not_left_out(&self) -> Result<(), Unavailable> {
+    async fn confirm_handovers(&self) -> Result<(), Unavailable> {
         Ok(())
     }
 

@@ -158,7 +158,8 @@ impl Tidewater for Grpc {
         request: Request<proto::GetHandoversRequest>,
     ) -> Reply<proto::GetHandoversResponse> {
         let (service, message) = open(request);
-        Ok(Response::new(service.handovers(Epoch(message.after_epoch)).await?[..].into()))
+        let page = service.handovers(Epoch(message.after_epoch), message.unwitnessed).await?;
+        Ok(Response::new(page[..].into()))
     }
 
     async fn get_blocks(

@@ -195,13 +195,23 @@ impl Connection {
         Ok((genesis, client))
     }
 
-    async fn connect(&self) -> anyhow::Result<(Genesis, Client)> {
-        let (genesis, network) = self.chain.open()?;
-        let mut config = ClientConfig {
+    /// The handovers of whichever members run, with or without witnesses. Only `--handovers` keeps them.
+    pub async fn unwitnessed_epochs(&self) -> anyhow::Result<Epochs> {
+        let network = self.chain.open()?.1.unwitnessed(self.chain.handovers.clone());
+        Client::new(network.clone(), self.config()?)?.refresh().await?;
+        Ok(network.epochs())
+    }
+
+    fn config(&self) -> anyhow::Result<ClientConfig> {
+        Ok(ClientConfig {
             seeds: self.seed.iter().chain(&self.url).cloned().collect(),
             authority: self.authority.as_deref().map(files::read).transpose()?,
             ..ClientConfig::default()
-        };
+        })
+    }
+
+    async fn connect(&self) -> anyhow::Result<(Genesis, Client)> {
+        let ((genesis, network), mut config) = (self.chain.open()?, self.config()?);
         let client = Client::new(network.clone(), config.clone())?;
         client.refresh().await?;
         if let Some(path) = &self.chain.handovers {

@@ -162,7 +162,9 @@ impl Connection {
     }
 
     pub async fn handovers(&self, after: Epoch) -> Result<Vec<CertifiedHandover>, ReadError> {
-        let request = self.request(proto::GetHandoversRequest { after_epoch: after.0 });
+        let unwitnessed = self.network.takes_unwitnessed;
+        let request =
+            self.request(proto::GetHandoversRequest { after_epoch: after.0, unwitnessed });
         Ok(self.call(self.stub()?.get_handovers(request)).await?.try_into()?)
     }
 

@@ -18,6 +18,7 @@ use crate::full_id::SentIds;
 use crate::ledger_clock::LedgerClock;
 use crate::lifetime::DefaultDeadlines;
 use crate::refresh::Refreshes;
+use crate::saved_handovers::before;
 use crate::saved_handovers::empty_scratch_beside;
 use crate::statement::MAX_AGE;
 use crate::{ConfigError, Forgery, ReadError, SavedHandovers};
@@ -44,6 +45,7 @@ pub struct Trust {
 #[derive(Debug)]
 pub struct Network {
     pub(crate) trust: Trust,
+    pub(crate) takes_unwitnessed: bool,
     known: RwLock<Known>,
     /// By height, modulo the length. Only verified results enter.
     verified: Vec<Mutex<Option<ProvenResults>>>,
@@ -95,7 +97,7 @@ impl Network {
 
     /// The network of a committee that is already checked. It keeps the handovers in memory only.
     pub fn of(committee: Arc<Committee>) -> Arc<Self> {
-        Self::starting_at(Epochs::new(committee), Trust::default())
+        Arc::new(Self::starting_at(Epochs::new(committee), Trust::default()))
     }
 
     /// Like [`Self::of`], and verifies the handovers that `trust.file` holds.
@@ -117,11 +119,19 @@ impl Network {
             let saved = SavedHandovers::read(path).map_err(|it| unusable(it.to_string()))?;
             saved.add_to(&mut epochs).map_err(|it| unusable(it.to_string()))?;
         }
-        Ok(Self::starting_at(epochs, trust))
+        Ok(Arc::new(Self::starting_at(epochs, trust)))
     }
 
-    fn starting_at(epochs: Epochs, trust: Trust) -> Arc<Self> {
-        Arc::new(Self {
+    /// A copy for operators who compare handovers while the network stands still. It takes them also from
+    /// members without witnesses (H11), so a loss may have undone them. It keeps them only in `file`.
+    pub fn unwitnessed(&self, file: Option<PathBuf>) -> Arc<Self> {
+        let trust = Trust { file, handover: self.trust.handover };
+        Arc::new(Self { takes_unwitnessed: true, ..Self::starting_at(self.epochs(), trust) })
+    }
+
+    fn starting_at(epochs: Epochs, trust: Trust) -> Self {
+        Self {
+            takes_unwitnessed: false,
             known: RwLock::new(Known {
                 has_trusted_handover: trust.is_met_by(&epochs),
                 epochs,
@@ -137,7 +147,7 @@ impl Network {
             refreshes: Refreshes::default(),
             clock: LedgerClock::default(),
             default_deadlines: DefaultDeadlines::default(),
-        })
+        }
     }
 
     /// A client checks this at its start. The first handover may come years later.
@@ -197,11 +207,7 @@ impl Network {
         let (ours, offered) = (self.epochs(), SavedHandovers { handovers });
         // Where they part from ours, they are verified as a chain of their own.
         let mut epochs = match offered.parts_from(&SavedHandovers::of(&ours)) {
-            Some(epoch) => {
-                let mut shared = SavedHandovers::of(&ours).handovers;
-                shared.retain(|it| it.statement.epoch < epoch);
-                Epochs::assume(ours.first().clone(), shared)
-            }
+            Some(epoch) => before(&ours, epoch),
             None => ours,
         };
         offered.add_to(&mut epochs)?;

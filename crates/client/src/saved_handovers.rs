@@ -63,8 +63,13 @@ impl SavedHandovers {
         saved
     }
 
-    /// Verifies those that `epochs` lacks, and adds them. The others are ignored.
+    /// Verifies those that `epochs` lacks, and adds them. [`HandoverError::Rival`] says that these have
+    /// another valid handover for a known epoch: one of the two is forged, or an accepted loss has undone it.
     pub fn add_to(self, epochs: &mut Epochs) -> Result<(), HandoverError> {
+        if let Some(epoch) = self.parts_from(&Self::of(epochs)) {
+            self.add_to(&mut before(epochs, epoch))?;
+            return Err(HandoverError::Rival(epoch));
+        }
         let known = epochs.newest().epoch();
         let mut news = self.handovers.into_iter().skip_while(|it| it.statement.epoch <= known);
         news.try_for_each(|handover| epochs.extend(handover))
@@ -161,6 +166,13 @@ impl Forgery {
         }
         sync_name(&path)
     }
+}
+
+/// The chain without the handover that begins `epoch`, and the later ones.
+pub(crate) fn before(epochs: &Epochs, epoch: Epoch) -> Epochs {
+    let mut shared = SavedHandovers::of(epochs).handovers;
+    shared.retain(|it| it.statement.epoch < epoch);
+    Epochs::assume(epochs.first().clone(), shared)
 }
 
 pub(crate) fn empty_scratch_beside(path: &Path) -> io::Result<NamedTempFile> {

@@ -103,8 +103,12 @@ impl Backend for NodeBackend {
         look().await
     }
 
-    async fn confirm_not_left_out(&self) -> Result<(), Unavailable> {
-        self.0.queries.may_tell_of_handovers().await.then_some(()).ok_or(Unavailable::Behind)
+    /// Nobody answers a former member, and an idle client may know no other way to the present ones.
+    async fn confirm_handovers(&self) -> Result<(), Unavailable> {
+        let seat = self.0.seat();
+        let may_tell =
+            seat.has_retired(seat.keys.link_key()) || self.0.queries.wait_for_witnesses().await;
+        may_tell.then_some(()).ok_or(Unavailable::Behind)
     }
 
     fn epochs(&self) -> Epochs {

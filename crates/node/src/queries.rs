@@ -12,7 +12,6 @@ use tokio::sync::watch;
 use crate::NodeConfig;
 use crate::clock::Clock;
 use crate::mailboxes::Mailboxes;
-use crate::reception::Reception;
 
 /// The core reports at least once a second, so this long without a report means that it hangs.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
@@ -24,19 +23,19 @@ const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The status that the core last published.
 pub(crate) struct Progress {
     pub(crate) status: Status,
-    pub(crate) reception: Reception,
+    pub(crate) is_shunned: bool,
     is_member: bool,
     published: Instant,
 }
 
 impl Progress {
-    pub(crate) fn new(status: Status, is_member: bool, reception: Reception) -> Self {
-        Self { status, reception, is_member, published: Instant::now() }
+    pub(crate) fn new(status: Status, is_member: bool, is_shunned: bool) -> Self {
+        Self { status, is_shunned, is_member, published: Instant::now() }
     }
 
     pub(crate) fn at_start() -> Self {
         let status = Status { hindrance: Some(Hindrance::Starting), ..Status::default() };
-        Self::new(status, false, Reception::Unknown)
+        Self::new(status, false, false)
     }
 
     pub(crate) fn is_stuck(&self) -> bool {
@@ -81,14 +80,6 @@ impl Queries {
     /// Whether it has caught up as a member. A guest only polls for commits, and is always late.
     pub(crate) fn seems_current(&self) -> bool {
         self.is_caught_up() && self.progress.borrow().is_member
-    }
-
-    /// Whether clients may be told its handovers (H11). Just after a start, this waits to see. It takes
-    /// no witnesses, since operators must agree on the newest handover just when the network stands still.
-    pub(crate) async fn may_tell_of_handovers(&self) -> bool {
-        let mut progress = self.progress.clone();
-        let known = progress.wait_for(|it| it.reception != Reception::Unknown).await;
-        known.is_ok_and(|it| it.reception == Reception::Usual)
     }
 
     /// Whether clients may be told what its log holds (H11). If not, it looks for witnesses.

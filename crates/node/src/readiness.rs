@@ -4,7 +4,6 @@ use tidewater_history::Replay;
 use tidewater_validator::Hindrance;
 
 use crate::parts::Parts;
-use crate::reception::Reception;
 use crate::threads::TooOld;
 
 /// Tools that replace one machine after another wait until there is none, so a wiped validator has
@@ -22,14 +21,12 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
     }
     let progress = parts.queries.progress.borrow();
     let (hindrance, is_stuck) = (progress.status.hindrance, progress.is_stuck());
-    let (awaited, reception) = (progress.status.ordering.awaited.clone(), progress.reception);
+    let (awaited, is_shunned) = (progress.status.ordering.awaited.clone(), progress.is_shunned);
     let awaits_only_blocks = progress.status.ordering.awaits_only_blocks;
     drop(progress);
     let obstacle = match hindrance {
         _ if is_stuck => "stuck",
-        _ if reception == Reception::Shunned => {
-            "left out: members are connected, but do not speak to it in its epoch"
-        }
+        _ if is_shunned => "left out: members are connected, but do not speak to it in its epoch",
         _ if parts.queries.reader.is_join_outpaced() => {
             "too slow: it fetches state no faster than its peers change it"
         }

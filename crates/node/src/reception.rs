@@ -1,4 +1,4 @@
-//! Whether the others seem to have left this validator out (H11). It then says so, and gives no handover.
+//! Whether the others seem to have left this validator out (H11). `/ready` then says so.
 //!
 //! Members that have left it out say nothing to it, and what those of a later epoch say is dropped.
 //! Any quorum without it includes one of any f others. So once f have spoken, there is no such quorum.
@@ -13,16 +13,6 @@ use tidewater_protocol::{Committee, SignerSet, Uptime, ValidatorIndex};
 const CONNECTING_TIME: Duration = Duration::from_secs(3);
 /// For how long a message counts. Members send each other one at least every 5 s (C7).
 const MESSAGE_LIFETIME: Duration = Duration::from_secs(6);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Reception {
-    /// It has only just started.
-    Unknown,
-    /// Members speak to it, or too few are in reach to tell.
-    Usual,
-    /// Members are connected, and keep silent.
-    Shunned,
-}
 
 pub(crate) struct Listener {
     started: Instant,
@@ -44,25 +34,14 @@ impl Listener {
         self.heard.remove(&peer);
     }
 
-    /// Forgets peers that have fallen silent or whose links are down, and judges by the rest.
-    pub(crate) fn reception(
-        &mut self,
-        now: Uptime,
-        committee: &Committee,
-        links: &Links,
-    ) -> Reception {
+    /// Forgets peers that have fallen silent or whose links are down, and says whether the rest keep silent.
+    pub(crate) fn is_shunned(&mut self, now: Uptime, committee: &Committee, links: &Links) -> bool {
         let connected = links.statistics().filter(|(_, link)| link.is_connected());
         let connected: SignerSet = connected.map(|(peer, _)| peer).collect();
         self.heard.retain(|&peer, at| connected.contains(peer) && now < *at + MESSAGE_LIFETIME);
         let spare = committee.size() - committee.quorum();
-        if self.heard.len() >= spare {
-            Reception::Usual
-        } else if self.started.elapsed() < CONNECTING_TIME {
-            Reception::Unknown
-        } else if connected.len() - self.heard.len() > committee.max_faulty() {
-            Reception::Shunned
-        } else {
-            Reception::Usual
-        }
+        self.heard.len() < spare
+            && self.started.elapsed() >= CONNECTING_TIME
+            && connected.len() - self.heard.len() > committee.max_faulty()
     }
 }

@@ -262,6 +262,20 @@ def test_a_saved_receipt_needs_its_handovers() -> None:
             Receipt.verify(saved, ID, Epochs(GENESIS, trusted_handover=bytes(32)))
 
 
+def test_a_true_receipt_is_not_called_invalid_by_a_holder_of_a_lost_handover(tmp_path) -> None:
+    lost = tmp_path / "lost.json"
+    lost.write_text(json.dumps({"handovers": CHAIN["rival_handovers"]}))
+    misled = Epochs(GENESIS, lost)
+    for receipt in CHAIN["saved_receipts"]:
+        with pytest.raises(Forgery, match="begin epoch 1"):
+            Receipt.verify(receipt | {"handovers": HANDOVERS}, ID, misled)
+    misled.check_no_forgery()
+    assert list(tmp_path.iterdir()) == [lost]
+    sure = Epochs(GENESIS, lost, misled.chain.hashes[0])
+    with pytest.raises(InvalidProof, match="trusted"):
+        Receipt.verify(receipt | {"handovers": HANDOVERS}, ID, sure)
+
+
 def test_a_trusted_handover_rules_out_a_forged_past() -> None:
     past, truth = CHAIN["forged_past"], Epochs(GENESIS).chain.extended(HANDOVERS)
     saved, id = past["receipt"] | {"handovers": past["handovers"]}, bytes.fromhex(past["id"])

@@ -43,7 +43,7 @@ pub(super) async fn handovers(
     Extension(service): Extension<Service>,
     options: Result<Query<HandoverOptions>, QueryRejection>,
 ) -> Result<Response, CallError> {
-    let page = service.handovers(Epoch(options?.after)).await?;
+    let page = service.handovers(Epoch(options?.after), false).await?;
     let write = move || {
         let handovers = page.iter().map(|it| CertifiedHandover::clone(it)).collect();
         Json(Handovers { handovers }).into_response()

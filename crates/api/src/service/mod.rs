@@ -139,9 +139,15 @@ impl Service {
         self.write(move || write(backend.genesis())).await
     }
 
-    /// The next few handovers. A validator serves them even while it is behind, or is no member.
-    pub async fn handovers(&self, after: Epoch) -> Result<Vec<Arc<CertifiedHandover>>, CallError> {
-        self.backend.confirm_not_left_out().await?;
+    /// The next few handovers. A validator serves them even while it lags, or is no member.
+    pub async fn handovers(
+        &self,
+        after: Epoch,
+        unwitnessed: bool,
+    ) -> Result<Vec<Arc<CertifiedHandover>>, CallError> {
+        if !unwitnessed {
+            self.backend.confirm_handovers().await?;
+        }
         let (mut page, mut size_bytes) = (Vec::new(), 0);
         for handover in self.backend.epochs().handovers_after(after) {
             if size_bytes >= FULL_HANDOVER_PAGE_BYTES {

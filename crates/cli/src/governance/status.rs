@@ -1,6 +1,5 @@
 //! `tidewater governance status`.
 
-use anyhow::Context;
 use clap::Args;
 use tidewater_client::Reason;
 use tidewater_protocol::{Epochs, Governance, Member, NEWEST_VERSION, PendingAmendment, Timestamp};
@@ -17,9 +16,16 @@ pub struct Status {
 
 impl Status {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let client = self.connection.client().await?;
-        let governance =
-            client.governance().await.with_context(|| known(&client.network().epochs()))?;
+        let confirmed = async {
+            let client = self.connection.client().await?;
+            anyhow::Ok((client.governance().await?, client))
+        };
+        let (governance, client) = match confirmed.await {
+            Ok(both) => both,
+            Err(why) => {
+                return Err(why.context(known(&self.connection.unwitnessed_epochs().await?)));
+            }
+        };
         let mut parts = vec![in_force(&governance, &client.network().epochs())];
         parts.extend(governance.pending_amendment().map(|it| amendment(&governance, it)));
         parts.extend(key_changes(&governance, client.now().await));

@@ -35,7 +35,7 @@ pub fn amend(folder: &Folder, name: &str, changes: &str, signers: &[String]) {
     run(&format!("wait {name}"));
 }
 
-fn founders() -> Vec<String> {
+pub fn founders() -> Vec<String> {
     (0..4).map(|index| format!("validator-{index}")).collect()
 }
 

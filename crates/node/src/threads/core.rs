@@ -19,7 +19,7 @@ use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::queries::Progress;
-use crate::reception::{Listener, Reception};
+use crate::reception::Listener;
 use crate::setup::Seat;
 use crate::{MemoryPlan, NodeError, WrapMachine};
 
@@ -377,10 +377,9 @@ impl<'a> Core<'a> {
         }
         let (committee, is_member) = (&self.seat.committee, self.seat.is_member());
         let is_too_old = TooOld::for_epoch(committee, self.machines.newest_version).is_some();
-        let judged = self.listener.reception(now, committee, &self.parts.links);
+        let is_shunned = self.listener.is_shunned(now, committee, &self.parts.links);
         let is_exempt = status.readiness.is_caught_up() || !is_member || is_too_old;
-        let reception = if is_exempt { Reception::Usual } else { judged };
-        self.progress.send_replace(Progress::new(status, is_member, reception));
+        self.progress.send_replace(Progress::new(status, is_member, is_shunned && !is_exempt));
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }
 }

@@ -59,9 +59,7 @@ fn h11_nor_does_it_give_a_lost_handover() {
     go_on_without_member_0(&mut testnet);
     (1..4).for_each(|index| testnet.nodes[index] = None);
     testnet.start(0, Hooks::default());
-    tidewater_testkit::expect_failure("loss-4", "a lost handover", || {
-        assert_eq!(get(testnet.configs[0].api.listen, "/v1/handovers").0, 503, "a lost handover");
-    });
+    assert_eq!(get(testnet.configs[0].api.listen, "/v1/handovers").0, 503, "a lost handover");
 }
 
 /// One was left out, and the other is restored from before the loss, with its mark.

@@ -183,6 +183,16 @@ class Epochs:
     def is_trusted(self, chain: Chain) -> bool:
         return self._trusted is None or self._trusted in chain.hashes
 
+    def extended_by_file(self, handovers: list[Json]) -> Chain:
+        """Our chain with a saved proof's. A stranger's file changes nothing here."""
+        ours = self.chain
+        if not (rival := ours.rival_in(handovers)):
+            return ours.extended(handovers)
+        theirs = rival.extended(handovers)
+        if self.is_trusted(ours) and not self.is_trusted(theirs):
+            raise InvalidProof("the handovers do not include the trusted one")
+        raise Forgery(_evidence(rival.newest.epoch, ours, theirs))
+
     def check_no_forgery(self) -> None:
         if self._evidence:
             raise Forgery(self._evidence)
@@ -252,8 +262,7 @@ class Epochs:
         epoch = agreements.index(False) + 1
         _LOG.error("two valid handovers begin epoch %d, so one of them is forged", epoch)
         if self.is_trusted(one) and self.is_trusted(other) and not self._evidence:
-            chains = [{"handovers": it.handovers} for it in (one, other)]
-            self._evidence = {"epoch": epoch, "chains": chains}
+            self._evidence = _evidence(epoch, one, other)
             try:
                 if self._file and not _evidence_beside(self._file).exists():
                     _write(_evidence_beside(self._file), self._evidence)
@@ -281,6 +290,10 @@ def _saved(file: Path | None) -> list[Json]:
         return []
     with untrusted(f"handovers in {file}"):
         return list(exactly(1, json.loads(file.read_bytes()))["handovers"])
+
+
+def _evidence(epoch: int, *chains: Chain) -> Json:
+    return {"epoch": epoch, "chains": [{"handovers": it.handovers} for it in chains]}
 
 
 def _evidence_beside(file: Path) -> Path:

@@ -49,7 +49,10 @@ class Forbidden(TidewaterError):
 
 
 class Forgery(TidewaterError):
-    """Two valid handovers begin one epoch, so one is forged. The client believes nothing more."""
+    """Two valid handovers begin one epoch: one is forged, or an accepted loss has undone it.
+
+    A client that meets them believes nothing more.
+    """
 
     def __init__(self, evidence: Any) -> None:
         advice = "tell the members, and start again from a trusted handover, with a new file"

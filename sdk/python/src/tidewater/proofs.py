@@ -91,12 +91,13 @@ class Receipt:
         """Checks that a saved `proof` is the outcome of transfer `id`, or raises `InvalidProof`.
 
         A `Genesis` stands for the handovers that its clients have kept. If a known handover with
-        a results root comes after the receipt's signers, this raises `NeedsRenewal`.
+        a results root comes after the receipt's signers, this raises `NeedsRenewal`. If the proof
+        has another valid handover than a known one, this raises `Forgery`: either may be the true.
         """
         epochs = known if isinstance(known, Epochs) else Epochs(known)
         epochs.check_no_forgery()
         with untrusted("receipt"):
-            chain = epochs.chain.extended(proof.get("handovers", []))
+            chain = epochs.extended_by_file(proof.get("handovers", []))
             if not epochs.is_trusted(chain):
                 raise InvalidProof("the handovers do not include the trusted one")
             committee = chain.signers_of(proof["results"]["statement"], id)

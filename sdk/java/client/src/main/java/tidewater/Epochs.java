@@ -156,6 +156,24 @@ public final class Epochs {
     return trusted == null || it.hashes().contains(trusted);
   }
 
+  /** Our chain with a saved proof's. A stranger's file changes nothing here. */
+  Chain extendedByFile(JsonNode handovers) {
+    Chain ours = chain;
+    Chain rival = ours.rivalIn(Json.list(handovers), 0);
+    if (rival == null) {
+      return ours.extended(handovers);
+    }
+    Chain theirs = rival.extended(handovers);
+    unless(isTrusted(theirs) || !isTrusted(ours), "the handovers do not include the trusted one");
+    throw new ForgeryException(evidenceOf(rival.newest().epoch(), ours, theirs));
+  }
+
+  private static JsonNode evidenceOf(int epoch, Chain one, Chain other) {
+    var found = Json.MAPPER.createObjectNode().put("epoch", epoch);
+    found.putArray("chains").add(document(one)).add(document(other));
+    return found;
+  }
+
   void checkNoForgery() {
     if (evidence != null) {
       throw new ForgeryException(evidence);
@@ -221,12 +239,10 @@ public final class Epochs {
     }
     LOG.log(Level.ERROR, "two valid handovers begin epoch " + (shared + 1) + ": one is forged");
     if (isTrusted(one) && isTrusted(other) && evidence == null) {
-      var found = Json.MAPPER.createObjectNode().put("epoch", shared + 1);
-      found.putArray("chains").add(document(one)).add(document(other));
-      evidence = found;
+      evidence = evidenceOf(shared + 1, one, other);
       try {
         if (file != null && !Files.exists(evidenceBeside(file))) {
-          write(evidenceBeside(file), found);
+          write(evidenceBeside(file), evidence);
         }
       } catch (IOException error) {
         LOG.log(Level.ERROR, "cannot save the evidence", error);

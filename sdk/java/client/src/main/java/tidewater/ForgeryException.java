@@ -2,7 +2,10 @@ package tidewater;
 
 import com.fasterxml.jackson.databind.JsonNode;
 
-/** Two valid handovers begin one epoch, so one is forged. The client believes nothing more. */
+/**
+ * Two valid handovers begin one epoch: one is forged, or an accepted loss has undone it. A client
+ * that meets them believes nothing more.
+ */
 public final class ForgeryException extends TidewaterException {
   private final JsonNode evidence;
 

@@ -57,7 +57,8 @@ public final class Receipt {
    * Checks that {@code json} proves the outcome of the transfer {@code id}. It needs no network.
    *
    * <p>It reads the handovers that clients of {@code genesis} have kept. If one with a results root
-   * comes after the receipt's signers, this throws {@link NeedsRenewalException}.
+   * comes after the receipt's signers, this throws {@link NeedsRenewalException}. If the proof has
+   * another valid handover than a known one, this throws {@link ForgeryException}: either may be true.
    */
   public static Receipt verify(String json, TransferId id, Genesis genesis) {
     return verify(json, id, new Epochs(genesis));
@@ -67,8 +68,7 @@ public final class Receipt {
   public static Receipt verify(String json, TransferId id, Epochs known) {
     known.checkNoForgery();
     JsonNode proof = Json.parse(json.getBytes(UTF_8));
-    Chain chain = known.chain();
-    chain = proof.has("handovers") ? chain.extended(proof.get("handovers")) : chain;
+    Chain chain = proof.has("handovers") ? known.extendedByFile(proof.get("handovers")) : known.chain();
     unless(known.isTrusted(chain), "the handovers do not include the trusted one");
     Committee committee = chain.signersOf(proof.at("/results/statement"), id);
     var receipt = new Receipt(proof, id, committee, chain);

@@ -67,6 +67,21 @@ class HandoverVectorsTest {
     assertThrows(InvalidProofException.class, () -> Receipt.verify(saved, late, sure));
   }
 
+  @Test
+  void aTrueReceiptIsNotCalledInvalidByAHolderOfALostHandover() throws IOException {
+    Chain lost = new Chain(genesis.committee()).extended(vectors.get("rival_handovers"));
+    Epochs misled = Epochs.open(genesis, null, null);
+    Epochs sure = Epochs.open(genesis, null, lost.hashes().get(0));
+    misled.adopt(lost);
+    sure.adopt(lost);
+    for (JsonNode receipt : vectors.get("saved_receipts")) {
+      String saved = withChain(receipt);
+      assertThrows(ForgeryException.class, () -> Receipt.verify(saved, id, misled));
+      assertThrows(InvalidProofException.class, () -> Receipt.verify(saved, id, sure));
+    }
+    misled.checkNoForgery();
+  }
+
   /** A hash table of them takes half a minute of CPU, and an answer holds four times more. */
   @Test
   void signersWhoseHashesCollideCostNoTime() {
