@@ -207,8 +207,15 @@ impl Testnet {
 
     /// Uses a new client, with connections of its own.
     pub fn with_client<T>(&self, act: impl AsyncFnOnce(&Client) -> T) -> T {
+        self.with_client_of(tidewater_client::Network::of(self.genesis.committee().unwrap()), act)
+    }
+
+    fn with_client_of<T>(
+        &self,
+        network: std::sync::Arc<tidewater_client::Network>,
+        act: impl AsyncFnOnce(&Client) -> T,
+    ) -> T {
         self.runtime.block_on(async {
-            let network = tidewater_client::Network::of(self.genesis.committee().unwrap());
             act(&Client::new(network, ClientConfig::of(&self.genesis)).unwrap()).await
         })
     }
@@ -216,7 +223,12 @@ impl Testnet {
     /// Asks one validator alone, over a new connection.
     pub fn ask<T>(&self, index: usize, question: impl AsyncFnOnce(&Validator) -> T) -> T {
         let index = ValidatorIndex(index as u16);
-        self.with_client(async |client| question(&client.validator(index).unwrap()).await)
+        // It may run alone, or be too old for its peers.
+        let network =
+            tidewater_client::Network::of(self.genesis.committee().unwrap()).unwitnessed(None);
+        self.with_client_of(network, async |client| {
+            question(&client.validator(index).unwrap()).await
+        })
     }
 
     /// Submits once, and returns what came of each transfer, in their order.
