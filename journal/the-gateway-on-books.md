@@ -38,6 +38,7 @@ The holder of an alias stands for later payments that left no trace, so "dated a
 
 **What is weaker.** An announcement held a copy back for as long as another run might pay the first form. Now the ledger takes whichever comes first. So a late copy without a UETR can get `TM01` while the form with a UETR is being signed, and that one is then paid, as "a new UETR" always was.
 The result is that of giving the two messages one after the other, which the old gateway answered in the same way.
+That was a wrong answer all the same: see [books-15](bugs/books-15-a-rejected-copy-and-its-twin.md).
 
 ## Invalid transactions
 
@@ -55,6 +56,7 @@ The old gateway left an invalid transaction's UETR free, unless its folder or an
 The plan asked for `other_wallets` only from a wallet without a book. But one `send --reference` opens a book, so the setting is always needed.
 Searching another wallet's book does not stop a gateway that pays from it at the same moment, which announcements did. So the first key file in that setting is a group wallet, in whose book each order claims too.
 A wallet that this machine has seen, and the setting lacks, stops new payments: nobody has said whether its gateway has stopped.
+Nothing made gateways agree on that wallet, which was [books-16](bugs/books-16-gateways-without-a-common-book.md).
 
 ## Figures
 

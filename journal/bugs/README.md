@@ -745,3 +745,5 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [groups-1: each call reads the book of every wallet in the group](groups-1-a-read-for-each-wallet.md)
 - [books-13: a Java outbox with a horizon stopped paying](books-13-a-horizon-after-the-last-earlier-debit.md)
 - [books-14, books-15, books-16: what the attack on books left open](books-14-what-the-attack-left-open.md)
+- [books-15: the gateway rejected a copy, and then paid its twin](books-15-a-rejected-copy-and-its-twin.md)
+- [books-16: gateways without a common book both paid](books-16-gateways-without-a-common-book.md)

@@ -100,6 +100,11 @@ public final class Book {
     return !copy.search(List.of(key)).used().isEmpty();
   }
 
+  /** Whether an accepted loss has undone entries that this object's searches could have found. */
+  public boolean hasLostEntries() {
+    return copy.hasLostEntries();
+  }
+
   /** Whether it has a key of its own. From then on, the debits from before it can no longer change. */
   public boolean isOpen() throws InterruptedException {
     copy.search(List.of());

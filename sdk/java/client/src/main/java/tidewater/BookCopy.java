@@ -45,6 +45,7 @@ final class BookCopy {
   private volatile Long askedNanos;
   /** Grows whenever the book may have lost keys: if the copy was made anew, and in each new epoch. */
   private volatile int generation;
+  private volatile boolean hasLostEntries;
   private long failedNanos = System.nanoTime();
   private TidewaterException failure;
 
@@ -102,6 +103,10 @@ final class BookCopy {
 
   int generation() {
     return generation;
+  }
+
+  boolean hasLostEntries() {
+    return hasLostEntries;
   }
 
   synchronized boolean isOpen() {
@@ -183,6 +188,7 @@ final class BookCopy {
       if (continuation.isPresent()) {
         base.add(pages.packed(), status.head());
       }
+      hasLostEntries |= askedNanos != null && continuation.isEmpty() && entries.oldest().isPresent();
       generation += continuation.isPresent() && keys == earlier && epoch == newestEpoch ? 0 : 1;
       entries = base;
       earlier = keys;

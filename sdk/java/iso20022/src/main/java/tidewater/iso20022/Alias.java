@@ -25,7 +25,16 @@ record Alias(boolean isTxId, String id, String sum) {
 
   /** Its keys in a book are numbered from 0, since true payments may share an alias. */
   Reference key(int number) {
-    String name = String.join(" ", "gateway", isTxId ? "TxId" : "EndToEndId", id, sum, String.valueOf(number));
+    return keyEndingIn(String.valueOf(number));
+  }
+
+  /** The key that is used up once a transaction with this alias and these kinds of ids has been rejected. */
+  Reference mark(boolean hasUetr, boolean hasTxId) {
+    return keyEndingIn("rejected" + (hasUetr ? " UETR" : "") + (hasTxId ? " TxId" : ""));
+  }
+
+  private Reference keyEndingIn(String ending) {
+    String name = String.join(" ", "gateway", isTxId ? "TxId" : "EndToEndId", id, sum, ending);
     return Reference.of(Bytes.fromText(name).sha256().toString().substring(0, 32));
   }
 }

@@ -22,7 +22,7 @@ import tidewater.Reference;
 final class Aliases {
   private final Books books;
   private final EarlierPayments earlier;
-  /** Empty for a rejection that an accepted loss has undone. */
+  /** Empty for a rejection that an accepted loss has undone. Its {@link Marks} hold back its twins. */
   private final Map<Key, Optional<Precedent>> holders = new ConcurrentHashMap<>();
   private final Map<Key, Book.Found> asked = new ConcurrentHashMap<>();
 
@@ -68,9 +68,6 @@ final class Aliases {
       }
       Precedent holder = holders.get(key).orElse(null);
       if (holder == null) {
-        if (!copy.hasUetr() && !isToBeRejected) {
-          holdBack("it may repeat one that was rejected; to pay it, give it a new UETR");
-        }
         continue;
       }
       // Any other holder may stand for later payments too, of which nothing is known.
@@ -78,12 +75,13 @@ final class Aliases {
       if (holder.isTwinOf(copy, alias) && !(isAlone && holder.letsPass(copy, alias, isToBeRejected))) {
         holdBack(holder.objection());
       }
-      isCovered |= holder.hasTheSameKindsOfIds(copy) && (!isAlone || isToBeRejected);
+      isCovered |= holder.hasTheSameKindsOfIds(copy) && holder.stopsEveryPayment(alias);
     }
   }
 
   private boolean isTaken(Key key) throws IOException, InterruptedException {
-    if (!holders.containsKey(key)) {
+    // A key that only this folder knows is free for other gateways, so no order may pass over it.
+    if (!holders.containsKey(key) && books.hasEntry(key.wallet(), key.key())) {
       Book.Found early = asked.remove(key);
       Optional<Book.Found> found = early == null ? books.search(key.wallet(), key.key()) : Optional.of(early);
       if (found.isPresent()) {

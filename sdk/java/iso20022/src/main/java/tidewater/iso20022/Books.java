@@ -19,6 +19,8 @@ import tidewater.Wallet;
  * whose they are. So a gateway searches them all, and claims in its own and in the group wallet's.
  */
 final class Books {
+  private static final String LOSS = "the members have accepted a loss; give it again";
+
   private final Bank bank;
   private final List<Address> searched = new ArrayList<>();
   private final List<Address> claimed;
@@ -46,12 +48,24 @@ final class Books {
   }
 
   void catchUp() throws IOException, InterruptedException {
-    for (Address wallet : searched) {
+    Reading.patiently(bank.outbox().book(searched.get(0))::catchUp);
+    catchUpOthers();
+  }
+
+  void catchUpOthers() throws IOException, InterruptedException {
+    for (Address wallet : searched.subList(1, searched.size())) {
       try {
         Reading.patiently(bank.outbox().book(wallet)::catchUp);
       } catch (ForbiddenException closed) {
-        throw wallet.equals(searched.get(0)) ? closed : new CancellationException("give other_wallets the key file of " + wallet);
+        throw new CancellationException("give other_wallets the key file of " + wallet);
       }
+    }
+  }
+
+  /** An order's aliases follow from what the run has read. So it signs nothing once a loss has taken some of that away. */
+  void checkNoLoss() {
+    if (searched.stream().map(bank.outbox()::book).anyMatch(Book::hasLostEntries)) {
+      throw new CancellationException(LOSS);
     }
   }
 
@@ -64,11 +78,10 @@ final class Books {
 
   /**
    * Until a wallet's book is open, an older gateway can pay from it, and claims no alias. So this comes
-   * before the {@link EarlierPayments} are read.
+   * before the {@link EarlierPayments} are read. The bank's own book is opened by its first notice.
    */
-  void open() throws NoReceiptException, IOException, InterruptedException {
-    bank.wallets().enrol();
-    for (Wallet wallet : bank.payer().claimants()) {
+  void openGroupWallets() throws NoReceiptException, IOException, InterruptedException {
+    for (Wallet wallet : bank.payer().claimants().subList(1, claimed.size())) {
       if (!Reading.patientlyGet(bank.outbox().book(wallet.address())::isOpen)) {
         Order note = bank.client().note(wallet, Reference.random());
         bank.outbox().submit(note, it -> it.signedBy(wallet.signer()));
@@ -108,7 +121,7 @@ final class Books {
     return Reading.patientlyGet(
         () -> {
           Optional<Book.Found> next = first.isEmpty() ? bank.outbox().book(wallet).search(key) : Optional.of(first.remove(0));
-          return next.orElseThrow(() -> new CancellationException("the members have accepted a loss; give it again")).await();
+          return next.orElseThrow(() -> new CancellationException(LOSS)).await();
         });
   }
 }

@@ -3,6 +3,7 @@ package tidewater.iso20022;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import tidewater.Balance;
 import tidewater.Client;
 
 /** This machine's clock may be wrong, so a time has come only if the validators agree. */
@@ -13,8 +14,12 @@ final class Clocks {
 
   Clocks(Bank bank) {
     this.client = bank.client();
-    this.signedDate =
-        new FutureTask<>(() -> client.balance(bank.payer().address(), client.currencies().get(0).code()).date());
+    this.signedDate = new FutureTask<>(() -> readLedger(bank).date());
+  }
+
+  /** An answer that has the ledger's time. */
+  static Balance readLedger(Bank bank) throws InterruptedException {
+    return bank.client().balance(bank.payer().address(), bank.client().currencies().get(0).code());
   }
 
   boolean havePassed(Instant time) throws InterruptedException {

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import tidewater.Address;
-import tidewater.NoReceiptException;
 import tidewater.TidewaterException;
 import tidewater.iso20022.EarlierList.Entry;
 
@@ -37,6 +36,7 @@ final class EarlierPayments {
     copies.forEach(it -> wanted.addAll(shelvesOfTwins(it)));
   }
 
+  /** Call it only under a {@link Notices notice}, since the books are open by then. */
   Optional<String> objectionTo(Copy copy, boolean isToBeRejected) throws InterruptedException {
     Map<Shelf, List<Precedent>> all = shelves();
     for (Shelf shelf : all.isEmpty() ? List.<Shelf>of() : shelvesOfTwins(copy)) {
@@ -59,7 +59,7 @@ final class EarlierPayments {
   /** Its ids show only in its reference, and in one hash of its EndToEndId and, without a UETR, its date. */
   private boolean mayBeInTheWay(Precedent it, Copy copy, boolean isToBeRejected) {
     Part transaction = copy.transaction();
-    if (it.reference().equals(copy.reference()) || !it.isPaid() && (copy.hasUetr() || isToBeRejected)) {
+    if (it.reference().equals(copy.reference()) || !it.isPaid() && isToBeRejected) {
       return false;
     }
     return Instruction.standIns(transaction, "PmtId/TxId").contains(it.reference())
@@ -93,11 +93,10 @@ final class EarlierPayments {
   private synchronized Map<Shelf, List<Precedent>> shelves() throws InterruptedException {
     try {
       if (shelves == null && failure == null) {
-        books.open();
         shelves = read();
       }
-    } catch (NoReceiptException | IOException | TidewaterException | UncheckedIOException error) {
-      failure = "the bank's book cannot be opened: " + (error instanceof NoReceiptException.Refused it ? it.reason() : error.getMessage());
+    } catch (IOException | TidewaterException | UncheckedIOException error) {
+      failure = "the bank's earlier payments cannot be read: " + error.getMessage();
     }
     if (shelves == null) {
       throw new CancellationException(failure);

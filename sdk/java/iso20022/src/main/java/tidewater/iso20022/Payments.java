@@ -1,9 +1,11 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import tidewater.Address;
 import tidewater.Book;
@@ -17,6 +19,7 @@ import tidewater.Outcome;
 import tidewater.Receipt;
 import tidewater.Reference;
 import tidewater.TidewaterException;
+import tidewater.Transfer;
 
 /**
  * Pays the transactions of one pacs.008. A transaction's UETR is its key in the bank's book, and only an
@@ -31,6 +34,8 @@ final class Payments implements Batch.Starter<Payments.Item> {
   private final Books books;
   private final List<Item> items;
   private final Aliases aliases;
+  private final Marks marks;
+  private final Notices notices;
   private final Likeness likeness;
   private final Clocks clocks;
 
@@ -59,6 +64,8 @@ final class Payments implements Batch.Starter<Payments.Item> {
     this.books = new Books(bank);
     this.items = transactions.parallelStream().map(Item::of).toList();
     this.aliases = new Aliases(books, new EarlierPayments(bank, books, items.stream().map(Item::copy).toList()));
+    this.marks = new Marks(bank, books);
+    this.notices = new Notices(bank, books);
     this.likeness = new Likeness(bank);
     this.clocks = new Clocks(bank);
   }
@@ -79,7 +86,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
               this);
       IntStream.range(0, places.size()).forEach(at -> statuses[places.get(at)] = ended.get(at));
     }
-    return Arrays.asList(statuses);
+    return marks.note(batch, items.stream().map(Item::copy).toList(), Arrays.asList(statuses));
   }
 
   @Override
@@ -129,6 +136,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
 
   private Settlement attempt(Item item, Outbox.Group group) throws NoReceiptException, IOException, InterruptedException {
     Copy copy = item.copy;
+    Optional<Instant> until = notices.until();
     for (String reference : copy.references()) {
       Optional<Book.Found> used = books.search(Reference.of(reference));
       if (used.isPresent()) {
@@ -138,10 +146,16 @@ final class Payments implements Batch.Starter<Payments.Item> {
     Plan plan = planFor(item);
     if (plan.delay != null) {
       return Settlement.ended(Status.pending(plan.delay));
+    } else if (copy.references().size() > 1) {
+      return Settlement.ended(Status.pending("it has several UETRs, and each could still be paid; give it one"));
+    } else if (until.isEmpty()) {
+      // The other wallets' books are read again for the notice, and may have its key by then.
+      notices.give();
+      return attempt(item, group);
     } else if (copy.reference().isEmpty()) {
       return rejectAside(copy, plan.refusal, group);
     }
-    return plan.refusal != null ? reject(copy, copy.reference(), plan.refusal, group) : pay(item, plan.legs, group);
+    return plan.refusal != null ? reject(copy, copy.reference(), plan.refusal, until.get(), group) : pay(item, plan.legs, until.get(), group);
   }
 
   private Plan planFor(Item item) throws IOException, InterruptedException {
@@ -172,33 +186,46 @@ final class Payments implements Batch.Starter<Payments.Item> {
     }
   }
 
-  private Settlement pay(Item item, List<Leg> legs, Outbox.Group group) throws NoReceiptException, IOException, InterruptedException {
+  private Settlement pay(Item item, List<Leg> legs, Instant until, Outbox.Group group)
+      throws NoReceiptException, IOException, InterruptedException {
     Copy copy = item.copy;
     Reference reference = Reference.of(copy.reference());
     List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(copy, false));
+    if (marks.showARejectedTwinOf(copy)) {
+      return Settlement.ended(Status.pending(Refusal.MAY_REPEAT));
+    }
     Order order = bank.payer().withClaimants(bank.payer().order(legs, reference, bank.memos().of(copy), item.conditions.latest()));
-    Outbox.Started started = group.add(order, others, it -> bank.payer().sign(it, item.conditions.latest()));
+    Outbox.Started started = group.add(order, others, it -> bank.payer().sign(checked(it, until), item.conditions.latest()));
     return () -> {
       try {
         return statusOf(started.await());
       } catch (NoReceiptException.Refused refused) {
         // The ledger enters nothing for a currency that the bank has never held. Its other such reasons can be mended.
         Receipt receipt = refused.receipt().filter(it -> it.outcome() == Outcome.NO_ACCOUNT).orElseThrow(() -> refused);
-        return alone(own -> reject(copy, copy.reference(), Refusal.of(receipt), own)).await();
+        return alone(own -> reject(copy, copy.reference(), Refusal.of(receipt), until, own)).await();
       }
     };
   }
 
-  private Settlement reject(Copy copy, String key, Refusal refusal, Outbox.Group group)
+  private Settlement reject(Copy copy, String key, Refusal refusal, Instant until, Outbox.Group group)
       throws NoReceiptException, IOException, InterruptedException {
     Reference reference = Reference.of(key);
     List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(copy, true));
     Order note = bank.payer().note(reference, new Rejection(refusal.reason(), termsOf(copy)).memo());
-    Outbox.Started started = group.add(note, others, bank.payer()::signAlone);
+    Outbox.Started started = group.add(note, others, it -> bank.payer().signAlone(checked(it, until)));
     return () -> {
       started.await();
       return Status.rejected(refusal);
     };
+  }
+
+  /** The outbox may ask for a signature long after the order was planned. */
+  private Transfer checked(Transfer unsigned, Instant until) {
+    books.checkNoLoss();
+    if (unsigned.order().deadline().isAfter(until)) {
+      throw new CancellationException("it has waited too long; give it again");
+    }
+    return unsigned;
   }
 
   /** For one that has no key of its own to use up. Its aliases must still stop a repeat with other ids. */
@@ -207,7 +234,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
     String key = asideKeyOf(copy);
     Optional<Book.Found> noted = books.search(Reference.of(key));
     if (noted.isEmpty()) {
-      return reject(copy, key, refusal, group);
+      return reject(copy, key, refusal, notices.give(), group);
     }
     return () -> {
       noted.get().await();

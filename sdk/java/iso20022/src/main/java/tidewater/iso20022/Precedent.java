@@ -47,16 +47,21 @@ record Precedent(String reference, Bytes memo, boolean isPaid, Instant time) {
   }
 
   /**
-   * Whether its twin may go ahead all the same. A new id is the way to pay what was rejected, and an
-   * EndToEndId may come again with next month's rent.
+   * Whether its twin may go ahead all the same. A rejected one's twin can only be rejected too, since the
+   * sender may take them for one. A paid EndToEndId may come again with next month's rent.
    */
   boolean letsPass(Copy twin, Alias shared, boolean isToBeRejected) {
-    boolean hasNewId = twin.hasUetr() || twin.ids().hasTransaction() && !hasTxId();
-    return !isPaid && (hasNewId || isToBeRejected) || !shared.isTxId() && Conditions.isDatedAfter(twin.transaction(), time);
+    return isPaid ? !shared.isTxId() && Conditions.isDatedAfter(twin.transaction(), time) : isToBeRejected;
+  }
+
+  /** Whether it lets no twin be paid, whatever the date. Only then can it stand for a later transaction. */
+  boolean stopsEveryPayment(Alias shared) {
+    return !(isPaid && isKeyedBy(shared) && !shared.isTxId());
   }
 
   /** Why its twin must wait, and what the sender can do. */
   String objection() {
-    return "it may repeat " + (hasUetr() ? "UETR " + reference : "one without a UETR") + "; give it the ids that it had, or only new ones";
+    String named = hasUetr() ? "UETR " + reference : "one without a UETR";
+    return isPaid || hasUetr() ? "it may repeat " + named + "; give it the ids that it had, or only new ones" : Refusal.MAY_REPEAT;
   }
 }

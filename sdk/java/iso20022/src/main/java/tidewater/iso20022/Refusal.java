@@ -4,7 +4,8 @@ import tidewater.Receipt;
 
 /** Why a transaction is not to be paid, in ISO 20022's external codes. By itself it is not final. */
 record Refusal(String reason, String detail) {
-  static final String WAS_REJECTED = "it was rejected before, and needs a new UETR";
+  static final String WAS_REJECTED = "it was rejected before, and needs new ids";
+  static final String MAY_REPEAT = "it may repeat one that was rejected; to pay it, give it only new ids";
   static final Refusal REJECTED_BEFORE = new Refusal(Status.NARRATIVE, WAS_REJECTED);
   static final Refusal UETR_IN_USE = new Refusal("AM05", "this UETR was used for another payment");
   static final Refusal TOO_LATE = new Refusal("TM01", "its time to settle has passed");

@@ -60,6 +60,10 @@ final class Status {
     return detail;
   }
 
+  boolean isRejected() {
+    return code.equals("RJCT");
+  }
+
   boolean isPending() {
     return code.equals("PDNG");
   }

@@ -67,6 +67,10 @@ abstract class GatewayFixture extends NetworkTest {
     return transaction(UUID.randomUUID().toString());
   }
 
+  static String uetr() {
+    return "<UETR>" + UUID.randomUUID() + "</UETR>";
+  }
+
   static String inDollars() throws Exception {
     return another().replace("<Ccy>MXN</Ccy>", "");
   }

@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidewater.Order;
+import tidewater.Setting;
 
 /** The members accept the loss of all that a gateway has done. */
 class LossesTest extends GatewayFixture {
@@ -39,6 +42,43 @@ class LossesTest extends GatewayFixture {
     acceptLoss(30);
     assertEquals(List.of("RJCT NARR"), run("17.05", unlisted));
     assertEquals(List.of("RJCT NARR"), run("17.05\noutbox = new\nbank.NOBANKXX = localnet/wallets/maria.key", unlisted));
+  }
+
+  /** Each rejection comes after a payment with its alias, which the loss takes away. */
+  @Test
+  void aRejectionHoldsBackItsTwinWhoeverHadItsAliasFirst() throws Exception {
+    var paid = List.of(withIds("A", uetr()), withIds("B", "<TxId>1</TxId>" + uetr()), withIds("C", uetr()));
+    assertEquals(Collections.nCopies(3, "ACSC NARR"), run("17.05", paid));
+    String toBob = "17.05\nbank.BOBSMXMM = localnet/wallets/bob.key";
+    Order consent = client.change(bob, "USD", new Setting.Consent(true));
+    client.submit(consent.signedBy(bob.signer()));
+    var rejected =
+        List.of(
+            withIds("A", uetr()).replace(BIC, "NOBANKXX"),
+            withIds("B", "<TxId>2</TxId>").replace(BIC, "NOBANKXX"),
+            withIds("C", uetr()).replace(BIC, "BOBSMXMM"),
+            withIds("D", "").replace(BIC, "NOBANKXX"),
+            withIds("E", uetr()).replace(BIC, "NOBANKXX"));
+    assertEquals(List.of("RJCT NARR", "RJCT NARR", "RJCT ED05", "RJCT NARR", "RJCT NARR"), run(toBob, rejected));
+    acceptLoss(30);
+    var twins = List.of(withIds("A", ""), withIds("B", uetr()), withIds("C", ""), withIds("D", uetr()));
+    for (String settings : List.of("17.05", "17.05\noutbox = new")) {
+      assertEquals(Collections.nCopies(4, "PDNG NARR"), run(settings, twins));
+    }
+    assertEquals(Collections.nCopies(3, "ACSC NARR"), run("17.05", paid));
+    assertEquals(List.of("ACSC NARR"), run("17.05", List.of(withIds("E", uetr()))));
+  }
+
+  /** The second payment was planned with no alias, since the first one's stood for it. */
+  @Test
+  void aRunThatLivesThroughItPaysNothingThatATwinCouldRepeat() throws Exception {
+    run("17.05", List.of(withIds("WAGES", uetr())));
+    var second = List.of(withIds("WAGES", uetr()));
+    settleAfter(() -> assertDoesNotThrow(network::acceptLoss), "17.05\nprovider.quote_seconds = 55", second);
+    client = network.client();
+    assertEquals(List.of("ACSC NARR"), run("17.05", second));
+    assertEquals(List.of("PDNG NARR"), run("17.05", List.of(withIds("WAGES", ""))));
+    assertEquals(25_00, dollars());
   }
 
   @Test

@@ -2,6 +2,7 @@ package tidewater.iso20022;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
@@ -16,7 +17,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,10 +45,6 @@ class RepeatsTest extends GatewayFixture {
 
   private static String number(int id) {
     return "<ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>" + id + "</MmbId></ClrSysMmbId>";
-  }
-
-  private static String uetr() {
-    return "<UETR>" + UUID.randomUUID() + "</UETR>";
   }
 
   private static String dated(String day) {
@@ -303,7 +299,7 @@ class RepeatsTest extends GatewayFixture {
     assertEquals(25_00, dollars());
   }
 
-  /** The second has a UETR that its rejected copy lacks, which is the way to pay that after all. */
+  /** The rival's forms reach the ledger first, so the forms in flight are neither paid nor rejected. */
   @ParameterizedTest
   @ValueSource(strings = {"", "\nsalt = another", CAROLS + KNOWS_ALICE})
   void norDoRivalsBothPayAnyOtherTwoForms(String settings) throws Exception {
@@ -312,9 +308,24 @@ class RepeatsTest extends GatewayFixture {
     repeats.set(1, repeats.get(1).replace("<ChrgBr>", late));
     var expected = List.of("ACSC NARR", "RJCT TM01", "ACSC NARR", "ACSC NARR", "ACSC NARR", "ACSC NARR");
     Runnable rival = () -> assertEquals(expected, assertDoesNotThrow(() -> run("17.05\noutbox = rival" + settings, repeats)));
-    assertEquals(List.of("PDNG", "ACSC", "PDNG", "PDNG", "PDNG", "PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", firsts));
+    assertEquals(Collections.nCopies(6, "PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", firsts));
     rival.run();
-    assertEquals(25_00L * firsts.size(), dollars());
+    assertEquals(25_00L * Collections.frequency(expected, "ACSC NARR"), dollars());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "<UETR></UETR>", "<UETR>8a562c67</UETR>"})
+  void aSignedOrderIsNotPaidOnceARivalHasRejectedItsCopyWithoutAUetr(String rest) throws Exception {
+    var copy = List.of(withIds("A", rest).replace("SLEV", ""));
+    Runnable rival = () -> assertDoesNotThrow(() -> assertAll("RJCT NARR", "17.05\noutbox = rival", copy));
+    assertEquals(List.of("PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", List.of(withIds("A", uetr()))));
+    assertEquals(0, dollars());
+  }
+
+  /** The gateway cannot tell which UETR the answer would be taken for. */
+  @Test
+  void oneWithTwoFreeUetrsIsNotRejected() throws Exception {
+    assertAll("PDNG NARR", "17.05", List.of(inDollars().replace("</UETR>", "</UETR>" + uetr())));
   }
 
   @Test
@@ -376,10 +387,29 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void aNewUetrPaysWhatWasRejectedWithoutOne() throws Exception {
+  void whatWasRejectedIsPaidOnlyWithAnIdThatReplacesOneOfItsOwn() throws Exception {
+    gainAndLoseEachId();
+    assertAll("RJCT NARR", "17.05", firsts.stream().map(it -> it.replace("BANKMXMM", "NOBANKXX")).toList());
+    assertAll("PDNG NARR", "17.05\noutbox = new", repeats);
+    assertEquals(0, dollars());
+    var corrected = List.of(withIds("INV-0", "<TxId>new</TxId>" + uetr()), withIds("INV-1", "<TxId>2</TxId>" + uetr()), withIds("new", uetr()));
+    assertAll("ACSC NARR", "17.05", corrected);
+  }
+
+  @Test
+  void norDoesALaterDateOrAnOlderGatewayMakeARejectedOneNew() throws Exception {
+    useAWalletWithoutABook();
     changeIds("", uetr());
-    assertAll("RJCT NARR", "17.05", List.of(firsts.get(0).replace("BANKMXMM", "NOBANKXX")));
-    assertAll("ACSC NARR", "17.05", repeats);
+    Part transaction = parts(firsts).get(0);
+    Instruction it = Instruction.of(transaction);
+    Order veto = client.order(alice, alice.address(), cents(1)).withReference(Reference.of(it.uetr()));
+    Bytes terms = new Memo("s").of(Copy.of(transaction, Optional.of(it)));
+    client.submit(veto.withMemo(new Rejection("AM04", terms).memo()).signedBy(alice.signer()));
+    assertAll("PDNG NARR", "17.05\nsalt = s", repeats);
+
+    Copy later = Copy.of(parts(List.of(repeats.get(0).replace("<ChrgBr>", dated("2020-02-01")))).get(0), Optional.empty());
+    var rejected = new Precedent(it.uetr(), terms, false, Instant.parse("2020-01-01T09:00:00Z"));
+    assertFalse(rejected.letsPass(later, Alias.allOf(later.ids(), later.sum()).get(0), false));
   }
 
   @Test
