@@ -158,3 +158,34 @@ fn d20_liars_that_flood_leave_honest_authors_two_thirds_of_the_capacity() {
     let [honest_bytes, liars_bytes] = bytes;
     assert!(liars_bytes > 0 && honest_bytes >= 2 * liars_bytes, "{bytes:?}");
 }
+
+/// Seven validators on one core each, of which the last two have these faults from second 5.
+fn with_two_faulty(kinds: &[&str], rate_per_s: f64, seed: u64) -> Run {
+    let fault = |kind| format!("[[fault]]\nat_s = 5\nkind = '{kind}'\nwho = [5, 6]\n");
+    let faults = FaultPlan::parse_for(&String::from_iter(kinds.iter().map(fault)), 7).unwrap();
+    let mut scenario =
+        Scenario::at_target(7, seed, 128).on_hosts(1).with_faults_as_they_fall(faults);
+    (scenario.workload.rate_per_s, scenario.workload.seconds) = (rate_per_s, 25.0);
+    let run = simulate(&scenario, None);
+    assert_sound(&run);
+    run
+}
+
+/// Authors then seal what the quickest three grant, and the two slowest must still vouch for it.
+#[test]
+fn d4_under_overload_liars_that_grant_all_and_never_vouch_cost_little_more_than_the_dead() {
+    for seed in 0..2 {
+        let [dead, lying] = ["crash", "overgrant"]
+            .map(|kind| with_two_faulty(&[kind], 35_000.0, seed).acked_per_s(10.0..25.0));
+        assert!(lying > 0.8 * dead, "{lying} against {dead} in seed {seed}");
+    }
+}
+
+#[test]
+fn d20_liars_that_grant_all_cannot_flood_a_bare_quorum_within_their_caps() {
+    for seed in 0..3 {
+        let run = with_two_faulty(&["flood-within-cap", "overgrant"], 10_000.0, seed);
+        let p99_s = run.wait_s(0.99, run.sent_in(5.0..25.0));
+        assert!(p99_s < 5.0, "p99 is {p99_s} s in seed {seed}");
+    }
+}

@@ -425,3 +425,28 @@ fn d18_a_helper_that_catches_up_need_not_execute_parcels_before_it_takes_more() 
         assert_eq!(cluster.sent_of("decline").count() == 0, is_backlog);
     }
 }
+
+fn last_window(cluster: &Cluster, from: u16) -> u64 {
+    let last = cluster.sent_of("grant").filter(|it| it.from == from).last().unwrap();
+    let Message::Grant(Grant { window_bytes, .. }) = last.message else { unreachable!() };
+    window_bytes
+}
+
+/// Each liar first shows a quick push, and then dates every further one earlier.
+#[test]
+fn d2_backdated_pushes_shrink_no_window_even_if_only_liars_push() {
+    let window_after = |older_by_ms: u64| {
+        let mut cluster = Cluster::new(10);
+        for turn in 0..40 {
+            for liar in 1..=3 {
+                let transfers = cluster.transfers(1, 500);
+                let batch =
+                    cluster.network.batch(liar, cluster.now - ms(turn * older_by_ms), &transfers);
+                cluster.deliver(liar, 0, Message::Push(batch));
+            }
+            cluster.wait(ms(200));
+        }
+        last_window(&cluster, 0)
+    };
+    assert!(window_after(150) >= window_after(0));
+}

@@ -54,6 +54,10 @@ pub fn third_withholds(scenario: Scenario) -> Scenario {
     with_file(scenario, target!("third-withholds"))
 }
 
+pub fn third_overgrants(scenario: Scenario) -> Scenario {
+    with_file(scenario, target!("third-overgrants"))
+}
+
 pub fn overload(mut scenario: Scenario) -> Scenario {
     scenario.workload.rate_per_s = 2.0 * CAPACITY_PER_S;
     with_file(scenario, target!("overload"))
