@@ -516,6 +516,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [loss-2: the furthest member died during the roll call, and `--without` did not help](loss-2-the-furthest-member-dies.md)
 - [loss-3: a wipe forgets who is left out](loss-3-a-wipe-forgets-who-is-left-out.md)
 - [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md)
+- [loss-5: a late archive brought undone blocks into a folder that knew of the loss](loss-5-a-late-archive-from-before-a-loss.md)
 - [loss-5: a signer that could not be asked was taken to know of no loss](loss-5-a-signer-that-cannot-be-asked.md)
 - [loss-6: a changed digit in the record of a loss let undone blocks in](loss-6-a-changed-digit-in-the-record.md)
 - [losses-1: a member that was left out, and reaches nobody, gives void receipts](losses-1-a-lone-member-gives-void-receipts.md)

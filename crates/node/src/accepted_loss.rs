@@ -124,9 +124,12 @@ impl AcceptedLoss {
     }
 
     /// An earlier release's record has no date, so any block of its epoch may be undone.
-    pub(crate) fn undone(&self) -> Undone {
+    /// Nor does it say what was kept, so it bounds even a folder that `is_judged` afterwards.
+    pub(crate) fn undone(&self, is_judged: bool) -> Undone {
         let until = self.lineage.as_ref().map_or(Timestamp::NEVER, |it| it.accepted_at);
-        Undone { handover: self.handover, until }
+        let kept =
+            self.acceptance.map_or(Some(Default::default()), |it| (!is_judged).then_some(it.kept));
+        Undone { handover: self.handover, until, kept }
     }
 
     /// Whether this validator has accepted no other loss in that epoch.

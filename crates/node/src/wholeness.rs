@@ -16,7 +16,7 @@ pub(crate) enum Wholeness {
     Whole(Timestamp),
     /// The same, but that is too long ago.
     Unread(Timestamp),
-    /// No member supplies the chunks of these cuts (W21).
+    /// No member supplies the chunks of these cuts (W21). An archive that is away supplies none either.
     Lost(Vec<CutNumber>),
     Archiving(&'static str),
     CatchingUp,
@@ -65,7 +65,9 @@ impl fmt::Display for Wholeness {
                     date(since)
                 )
             }
-            Self::Lost(cuts) => write!(formatter, "lost: no member supplies cuts {}", runs(cuts)),
+            Self::Lost(cuts) => {
+                write!(formatter, "lost or out of reach: no member supplies cuts {}", runs(cuts))
+            }
             Self::Archiving(obstacle) => write!(formatter, "archiving: {obstacle}"),
             Self::CatchingUp => formatter.write_str("catching up"),
             Self::Refilling(blocks) => write!(formatter, "refilling: {blocks} blocks left"),

@@ -33,6 +33,8 @@ pub(crate) struct Recalled {
     loss: Option<AcceptedLoss>,
     /// Whether the signer has a record that it cannot read.
     is_damaged: bool,
+    /// Whether the signer has none. It drops its record once it has signed in a later epoch.
+    is_over: bool,
 }
 
 /// This validator's place in one epoch.
@@ -105,7 +107,9 @@ impl Identity {
         self.take_up_loss(config, store, archive)?;
         let seat = self.seat_of(store);
         let is_damaged = match AcceptedLoss::recall(custody, &seat) {
-            Ok(loss) => return Ok((Recalled { loss, is_damaged: false }, None)),
+            Ok(loss) => {
+                return Ok((Recalled { is_over: loss.is_none(), loss, is_damaged: false }, None));
+            }
             Err(error) => matches!(error, NodeError::DamagedLossRecord),
         };
         // From version 6, the others have begun a new epoch within seconds of a loss.
@@ -114,12 +118,16 @@ impl Identity {
         let archived = is_due.then(|| AcceptedLoss::archived(self, archive)).flatten();
         let archived = archived.filter(|it| it.holds_in(&seat));
         let late = LateRecall::new(seat, archived.clone().or(self.loss.clone()));
-        Ok((Recalled { loss: archived, is_damaged }, (!is_damaged).then_some(late)))
+        Ok((Recalled { loss: archived, is_damaged, is_over: false }, (!is_damaged).then_some(late)))
     }
 
     /// What must not come back from the archive: by the record that was `recalled`, or else the folder's.
     pub(crate) fn undone(&self, recalled: Option<&Recalled>) -> Option<Undone> {
-        recalled.and_then(|it| it.loss.as_ref()).or(self.loss.as_ref()).map(AcceptedLoss::undone)
+        let loss = recalled.and_then(|it| it.loss.as_ref()).or(self.loss.as_ref())?;
+        // `go_by` judges only a folder that lacks the record.
+        let undone = loss.undone(self.loss.as_ref() != Some(loss));
+        let is_over = recalled.is_some_and(|it| it.is_over);
+        Some(Undone { kept: undone.kept.filter(|_| !is_over), ..undone })
     }
 
     /// Goes by the loss that was `recalled`, unless the folder may hold what that has undone.

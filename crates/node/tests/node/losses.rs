@@ -317,6 +317,38 @@ fn h12_no_backup_of_a_folder_or_an_archive_brings_undone_blocks_back() {
     }
 }
 
+/// The folder has the record of the loss before it first sees the backup. It gets that from its signer,
+/// or from the backup itself, into which the validator has put it while it ran.
+#[test]
+fn h12_nor_does_an_archive_that_turns_up_once_the_empty_folder_knows_of_the_loss() {
+    for has_run_with_it in [false, true] {
+        let (mut testnet, void) = after_a_loss(of_version_5(), 60);
+        go_on_without_member_0(&mut testnet);
+        let (paid, config) = (pay(&testnet, 2), testnet.configs[1].clone());
+        OTHERS.into_iter().for_each(|index| testnet.stop(index));
+        if has_run_with_it {
+            find_again(&testnet, 1, "archive");
+            testnet.start(1, Hooks::default());
+            let record = crate::rebuilding::in_archive(&testnet, 1, "accepted-loss");
+            wait_until("it has archived its record", || record.exists());
+            testnet.stop(1);
+            fs::remove_dir_all(&config.data).unwrap();
+        } else {
+            testnet.wipe(1);
+            testnet.start(1, Hooks::default());
+            testnet.nodes[1] = None;
+            find_again(&testnet, 1, "archive");
+        }
+        OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+        wait_until("it has the new log", || {
+            let holder = OTHERS.into_iter().find(|&it| has_receipt(&testnet, it, &void));
+            assert_eq!(holder, None, "it gives a void receipt");
+            has_receipt(&testnet, 1, &paid)
+        });
+        pay(&testnet, 1);
+    }
+}
+
 #[test]
 fn h12_nor_does_one_give_void_receipts_if_its_signer_is_away_or_has_a_damaged_record() {
     let (mut testnet, void) = after_a_loss(of_version_5(), 5);

@@ -71,7 +71,7 @@ fn w21_a_chunk_that_no_member_has_is_called_lost_until_a_backup_turns_up() {
     let backup = fs::read(&chunks[1]).unwrap();
     chunks.iter().for_each(|it| fs::remove_file(it).unwrap());
     (0..2).for_each(|index| testnet.start(index, Hooks::default()));
-    let lost = (503, "lost: no member supplies cuts 0\n".into());
+    let lost = (503, "lost or out of reach: no member supplies cuts 0\n".into());
     wait_until("it says so", || testnet.admin(0, "/whole") == lost);
     assert_eq!(testnet.metric(0, "tidewater_lost_cuts"), Some(1.0));
 

@@ -43,12 +43,11 @@ impl Folder<'_> {
             self.note_proven(&Vec::from_iter(own.map_while(|it| it.ok()?)));
         }
         for (height, name) in &endings {
-            let may_be_undone = self.may_hold_undone_blocks(name);
-            if may_be_undone && self.shuns_undone {
+            if self.shuns(name) {
                 continue;
             }
             // `accept-loss` writes the furthest ending, and may have dropped votes that the others have.
-            let takes_votes = !may_be_undone || self.votes.is_empty();
+            let takes_votes = self.votes.is_empty() || !self.may_hold_undone_blocks(name);
             match unless_spoiled(self.take_log(name, takes_votes.then_some(*height)))? {
                 Some(true) if self.is_trial => self.take_votes()?,
                 Some(true) => tracing::info!(ending = name, "took up the archive"),

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewater_history::{Archive, Table};
-use tidewater_protocol::{BatchDigest, BlockDigest, Committee, Epochs, Height};
+use tidewater_protocol::{BatchDigest, BlockDigest, Committee, Epochs, Height, Round};
 use tidewater_storage::{Error, Store, VotingEntry};
 
 pub use self::undone::Undone;
@@ -58,7 +58,7 @@ pub fn take_up_all(
     founders: Arc<Committee>,
     undone: Option<Undone>,
 ) -> Result<Vec<String>, Error> {
-    Folder { shuns_undone: false, ..Folder::new(store, table, archive, founders, undone)? }.fill()
+    Folder { kept: None, ..Folder::new(store, table, archive, founders, undone)? }.fill()
 }
 
 /// What a [`trial`] has found.
@@ -110,9 +110,8 @@ struct Folder<'a> {
     /// Its own votes, oldest first.
     voted: Vec<VotingEntry>,
     undone: Option<Undone>,
-    /// Whether nothing is taken that may be undone. An empty folder takes that too, and is judged
-    /// afterwards like any backup (H12).
-    shuns_undone: bool,
+    /// Nothing beyond this is taken that may be undone (H12). A folder with votes takes none of it.
+    kept: Option<(Round, Height)>,
     is_trial: bool,
     /// Whether the archive has had anything to add.
     lacks_something: bool,
@@ -142,7 +141,11 @@ impl<'a> Folder<'a> {
             table,
             archive,
             epochs: Epochs::assume(founders, store.handovers()),
-            shuns_undone: !voted.is_empty(),
+            kept: if voted.is_empty() {
+                undone.and_then(|it| it.kept)
+            } else {
+                Some(Default::default())
+            },
             voted,
             undone,
             is_trial: false,
@@ -163,7 +166,7 @@ impl<'a> Folder<'a> {
 
     fn fill(&mut self) -> Result<Vec<String>, Error> {
         let stages: [Stage<'a>; 5] = [
-            |folder| folder.take_handovers(folder.shuns_undone),
+            |folder| folder.take_handovers(folder.kept.is_some()),
             Self::take_newest_seal,
             Self::take_blocks_up_to_the_handover,
             Self::take_endings,

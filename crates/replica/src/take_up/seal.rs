@@ -57,7 +57,7 @@ impl Folder<'_> {
             return Err(spoiled());
         };
         let is_of_this_epoch = seal.statement.epoch == self.store.epoch();
-        if self.shuns_undone && is_of_this_epoch && self.may_hold_undone_blocks(name) {
+        if is_of_this_epoch && self.shuns(name) {
             return Ok(false);
         }
         let Some(hashes) = self.verify_table(&seal, &newest)? else { return Ok(false) };

@@ -185,7 +185,7 @@ fn h12_in_the_epoch_of_a_loss_only_what_has_gone_on_since_is_taken_up() {
     let stopped = stopped_after_a_vote(&history);
     let loss_after = |height| {
         let until = history.block(Height(height)).timestamp();
-        Some(Undone { handover: history.network.committee.genesis_hash(), until })
+        Some(Undone { handover: history.network.committee.genesis_hash(), until, kept: None })
     };
     for (height, kept) in [(3, 3), (3, HEIGHT - 1), (HEIGHT, HEIGHT)] {
         let rig = takes_up(voter(&history, height), &stopped, loss_after(kept));
@@ -213,7 +213,7 @@ fn h12_a_ledger_that_is_ahead_lets_no_undone_block_pass_for_a_later_one() {
     }
     let stopped = stopped_after_a_vote(&history);
     let until = history.block(Height(HEIGHT + 1)).date();
-    let undone = Undone { handover: history.network.committee.genesis_hash(), until };
+    let undone = Undone { handover: history.network.committee.genesis_hash(), until, kept: None };
     for height in [3, HEIGHT - 1, HEIGHT] {
         let mut rig = start(voter(&history, height), &stopped, Some(undone));
         assert_eq!(seconds_to_restart(&mut rig), None);
