@@ -6,17 +6,12 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 
 - A loaded validator's folder once audited as incomplete after a power cut, since a batch was missing. 142 audits after power cuts under load did not repeat that.
   Nor did any start in 150 simulated seeds with sudden power losses and full disks find signed results beyond a missing batch, which is what the audit goes by.
-- By reading, before version 6: an empty folder that starts without its archive gets the signer's record of a loss. If the late archive is a backup from before that loss, it is taken up without H12's check.
 - By reading, a record of a loss that b1e7e849 wrote has no date, so a restored folder does not take its archive up by itself (tally-1). `accept-loss` does.
 - A folder that is restored from before a loss, and starts while its signer is away, can take up a later archive and then be refused by H12. A wipe mends that.
-- `/whole` says `lost` also while every holder's archive is only out of reach.
-- By reading, `/whole` doubles every age while the ledger's time is ahead of the clocks, so a large history may wrongly be called `unread`.
-- `scripts/upgrade-check localnet --commit eaedd3b` fails on one renewal of a receipt, by the script's own fault.
 - The simulator's recovering seeds found two halts in the new take-up, the second after 700 seeds. Run many more: `scripts/simulator-campaign --only recovering`.
 
 ## Books
 
-- `audit` does not compute a chunk's pages of books again.
 - The memory bound for books is an estimate. No run has had junk claims at the rate cap.
 - A first reading in Rust that fails starts again from nothing. The file of told answers is held in memory, and never trimmed.
 - Carrying over holds up a connector's payments: 100,000 keys took 22 s.

@@ -43,7 +43,7 @@ We expected to delete versions 2, 3 and 4. The releases' source allows only the 
 The real b1e7e849 has confirmed that: it wrote `samples/old/b1e7e849-version-4`, which passes through versions 1, 3 and 4. So their rules of execution stay, as five lines of the table.
 
 We deleted the converter of format 5, the rule of version 2 that claims name no payers, two rules for peers of unreleased builds (no delays in pings, one lane of history), and four samples.
-`0ee91255-halted` had handed over to version 3, so we made it again with version 7.
+`0ee91255-halted` had handed over to version 3, so we made it again with version 7. A release could write the former too, so that stays as `0ee91255-halted-for-3`.
 
 ## Early epochs are joined, and not executed
 

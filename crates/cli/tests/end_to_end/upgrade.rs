@@ -278,10 +278,19 @@ pub fn mark_signer(folder: &Folder, member: usize) {
     waiting.unwrap().begin_mark(&Epochs::new(folder.genesis().committee().unwrap())).unwrap();
 }
 
-/// The quorum is two members with marks, and one without.
 #[test]
 fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_the_end() {
-    let (_turn, folder) = (take_turn(6800), unpack(HALTED));
+    carry_on_after_the_halt(HALTED, |_| {});
+}
+
+#[test]
+fn so_does_one_that_has_handed_over_to_version_3() {
+    carry_on_after_the_halt("0ee91255-halted-for-3", raise_version);
+}
+
+/// The quorum is two members with marks, and one without.
+fn carry_on_after_the_halt(sample: &str, once_whole: fn(&Folder)) {
+    let (_turn, folder) = (take_turn(6800), unpack(sample));
     let before = files(&home(&folder, 0, "data"));
     assert!(spoil(&home(&folder, 2, "data"), |kind, _| kind == 1) > 0);
     assert!(upgrade(&folder, 2, 1)["gap"].is_u64());
@@ -292,6 +301,7 @@ fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_
     let mut nodes: Vec<_> = (0..3).map(|member| start(&folder, member)).collect();
     nodes.push(learn_handover_and_accept_loss(&folder, 3, &handover));
     (0..4).for_each(|member| wait_for("whole", member));
+    once_whole(&folder);
     eventually("the loss has ended its epoch", || folder.run("receipt renew first.json").code == 0);
     renew_receipts(&folder);
     assert_carries_on(&folder);
