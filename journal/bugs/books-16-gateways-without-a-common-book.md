@@ -17,6 +17,15 @@ A gateway also reads before it writes. Otherwise one with wrong settings would s
 
 **Cost.** One note for each wallet in each 10 minutes in which it pays, for which that run waits. It replaces the note that opened the book. Each run that signs also reads the ledger's time.
 
+These times include [the marks](books-15-a-rejected-copy-and-its-twin.md#after-an-accepted-loss). The builds ran in turn, on three cores of a busy machine that also ran four validators. Each transaction had its own `EndToEndId`.
+
+| message | before, s | after, s |
+|---|---|---|
+| one payment | 1.9, 2.1, 2.0 | 2.0, 2.3, 2.4 |
+| 5,000 payments | 6.9, 7.6, 6.9 | 6.9, 7.0, 7.9 |
+| 5,000 that the ledger rejects | 6.7, 6.3, 7.9 | 7.2, 8.0, 9.4 |
+| 2,000 that the gateway rejects | 6.1, 5.7, 5.9 | 7.3, 6.9, 6.6 |
+
 **What it cannot catch.** A gateway whose `other_wallets` leaves a wallet out does not search it, and can repeat its payments at any later time, unless that wallet's gateways claim in its book. That is [known-12](known-12-a-repeat-with-other-ids-pays-twice.md)'s limit: the ledger does not know whose wallets they are.
 
 **Tests.** `WalletsTest`. Six of its ten cases failed before, and the others show the settings that must still pay. No test waits for a notice to run out or be renewed: one places a notice two periods back.
