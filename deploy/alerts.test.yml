@@ -78,6 +78,14 @@ tests:
         values: _x21 1+1x20
       - series: tidewater_peer_malformed_messages_total{peer="2"}
         values: _x35 1x6
+      - series: tidewater_peer_votes_in_time_ratio{peer="1"}
+        values: 0.9x20 0.3x20
+      - series: tidewater_peer_votes_in_time_ratio{peer="3"}
+        values: 1x20 0x20
+      - series: tidewater_work_seconds_count{kind="sign-vote"}
+        values: 0+60x41
+      - series: tidewater_work_seconds_sum{kind="sign-vote"}
+        values: 0+1x20 40+20x20
     promql_expr_test:
       - eval_time: 20m
         expr: ALERTS
@@ -110,5 +118,7 @@ tests:
           - { labels: '{alertname="TidewaterRoundsFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerDown"}', value: 1 }
+          - { labels: '{alertname="TidewaterMemberVotesLate"}', value: 1 }
+          - { labels: '{alertname="TidewaterSignerSlow"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerSlow"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerMisbehaving"}', value: 2 }

@@ -252,6 +252,28 @@ groups:
           description: >-
             Tell that member. If only you miss it, check firewalls both ways, and its address.
 
+      - alert: TidewaterMemberVotesLate
+        expr: tidewater_peer_votes_in_time_ratio < 0.5 unless tidewater_peer_up == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Validator {{ $labels.peer }} votes late, or not at all, for most blocks."
+          description: >-
+            Tell that member to check its signer, its disk and its CPU. Once a third are down, every payment
+            waits for it. If the alert names most members, check your own link.
+
+      - alert: TidewaterSignerSlow
+        expr: |
+          rate(tidewater_work_seconds_sum{kind="sign-vote"}[2m])
+          / rate(tidewater_work_seconds_count{kind="sign-vote"}[2m]) > 0.1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The signer takes over 100 ms for a vote, on average."
+          description: >-
+            Check the signer's machine, its disk and the path to it. A quorum that needs this validator
+            waits that long twice for each block.
+
       - alert: TidewaterPeerSlow
         expr: min_over_time(tidewater_peer_outbox_bytes{lane="batches"}[2m]) > 1e6
         for: 5m

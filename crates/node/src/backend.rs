@@ -358,7 +358,8 @@ impl Backend for NodeBackend {
         let connected = self.0.links.statistics().filter(|(_, peer)| peer.is_connected()).count();
         let status = self.0.queries.progress.borrow().status.clone();
         let (head, history) = (self.0.queries.reader.head(), self.0.history());
-        let seat = self.0.seat();
+        let (seat, members) = (self.0.seat(), self.0.queries.progress.borrow().members.clone());
+        let members = seat.committee.members().zip(&*members);
         NodeStatus {
             network: seat.committee.network(),
             epoch: seat.committee.epoch(),
@@ -375,6 +376,10 @@ impl Backend for NodeBackend {
             history_whole: history.is_whole,
             refill_blocks: history.refill_blocks,
             whole_members: history.whole_members() as u32,
+            release: self.0.release().to_string(),
+            votes_in_time: members
+                .filter_map(|(index, it)| Some((index, it.votes_in_time?)))
+                .collect(),
         }
     }
 }

@@ -7,7 +7,7 @@ use tidewater_links::Links;
 use tidewater_protocol::{Epoch, Member, Uptime};
 use tidewater_replica::{Executor, Reader};
 use tidewater_storage::Store;
-use tidewater_validator::HistoryStatus;
+use tidewater_validator::{HistoryStatus, Release};
 use tokio::sync::watch;
 
 use crate::admission::AdmissionDriver;
@@ -56,6 +56,16 @@ pub(crate) struct Parts {
 }
 
 impl Parts {
+    pub(crate) fn release(&self) -> Release {
+        let number = [
+            env!("CARGO_PKG_VERSION_MAJOR"),
+            env!("CARGO_PKG_VERSION_MINOR"),
+            env!("CARGO_PKG_VERSION_PATCH"),
+        ];
+        let number = number.map(|it| it.parse().expect("Cargo has checked it"));
+        Release { number, protocol: self.newest_version }
+    }
+
     /// This validator's place in the current epoch.
     pub(crate) fn seat(&self) -> Arc<Seat> {
         self.seat.read().clone()

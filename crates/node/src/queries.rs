@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use crate::NodeConfig;
 use crate::clock::Clock;
 use crate::mailboxes::Mailboxes;
+use crate::members::Standing;
 
 /// The core reports at least once a second, so this long without a report means that it hangs.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
@@ -24,18 +25,25 @@ const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct Progress {
     pub(crate) status: Status,
     pub(crate) is_shunned: bool,
+    /// By index.
+    pub(crate) members: Arc<[Standing]>,
     is_member: bool,
     published: Instant,
 }
 
 impl Progress {
-    pub(crate) fn new(status: Status, is_member: bool, is_shunned: bool) -> Self {
-        Self { status, is_shunned, is_member, published: Instant::now() }
+    pub(crate) fn new(
+        status: Status,
+        is_member: bool,
+        is_shunned: bool,
+        members: Arc<[Standing]>,
+    ) -> Self {
+        Self { status, is_shunned, members, is_member, published: Instant::now() }
     }
 
     pub(crate) fn at_start() -> Self {
         let status = Status { hindrance: Some(Hindrance::Starting), ..Status::default() };
-        Self::new(status, false, false)
+        Self::new(status, false, false, Arc::default())
     }
 
     pub(crate) fn is_stuck(&self) -> bool {

@@ -45,6 +45,8 @@ pub struct Rules {
     pub fresh_declarations: bool,
     /// The ledger has books, which pay each key once.
     pub books: bool,
+    /// Members tell each other which release they run.
+    pub told_releases: bool,
 }
 
 impl Rules {
@@ -72,6 +74,7 @@ impl Rules {
             fresh_declarations: version >= 6,
 
             books: version >= 7,
+            told_releases: version >= 7,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The questions that a client can ask, and their answers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -332,4 +333,16 @@ pub struct NodeStatus {
     pub refill_blocks: u64,
     /// How many members say that their history is whole, itself included.
     pub whole_members: u32,
+    /// Its release, and after a slash the newest protocol version of that. Empty if it does not say.
+    #[serde(default)]
+    pub release: String,
+    /// For each member, the percentage of the last 100 blocks for which its vote came here in time.
+    /// A member that has only just connected is missing.
+    #[serde(default)]
+    pub votes_in_time: BTreeMap<ValidatorIndex, u8>,
+}
+
+impl NodeStatus {
+    /// A member is slow if a smaller percentage of its votes than this come in time.
+    pub const SLOW_BELOW: u8 = 50;
 }

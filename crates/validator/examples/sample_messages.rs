@@ -16,8 +16,8 @@ use tidewater_protocol::{
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 use tidewater_validator::{
     CatchUpMessage, ClockMessage, ClockReport, Description, HandoverMessage, HistoryMessage,
-    HistoryReply, HistoryRequest, LossMessage, Manifest, Message, ReadIndexMessage, ResultsMessage,
-    SealMessage, UplinkMessage,
+    HistoryReply, HistoryRequest, LossMessage, Manifest, Message, Notice, ReadIndexMessage,
+    Release, ResultsMessage, SealMessage, UplinkMessage,
 };
 
 struct Story {
@@ -203,6 +203,7 @@ impl Story {
             Message::Uplink(UplinkMessage::Echo(START_UPTIME)),
             Message::Loss(LossMessage::Question),
             Message::Loss(LossMessage::Denial),
+            Message::Notice(Notice::Release(Release { number: [0, 1, 0], protocol: 7 })),
         ]
     }
 }

@@ -58,7 +58,7 @@ pub use history::{
 pub use input::Input;
 pub use job::{Job, JobOutcome};
 pub use machine::{Config, Machine, Status};
-pub use message::{LossMessage, Message};
+pub use message::{LossMessage, Message, Notice, Release};
 pub use participation::Hindrance;
 pub use prefix::{CheckedPrefix, PrefixCheck};
 pub use read_index::ReadIndexMessage;

@@ -1,5 +1,7 @@
 //! Everything that validators say to each other.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_dissemination as dissemination;
@@ -43,6 +45,31 @@ pub enum Message {
     Uplink(UplinkMessage),
     /// About accepted losses.
     Loss(LossMessage),
+    /// For the receiver's operator.
+    Notice(Notice),
+}
+
+/// What a member says of itself. It is only shown, and nothing depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Notice {
+    /// I run this release.
+    Release(Release),
+}
+
+/// A release of the program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Release {
+    /// Major, minor and patch.
+    pub number: [u16; 3],
+    /// The newest version of the protocol in which it votes.
+    pub protocol: u32,
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { number: [major, minor, patch], protocol } = self;
+        write!(out, "{major}.{minor}.{patch}/{protocol}")
+    }
 }
 
 /// What a validator asks that has started without its signer, and the answer (H12).
@@ -70,6 +97,7 @@ impl Message {
             | Self::Clocks(_)
             | Self::Uplink(_)
             | Self::Loss(_)
+            | Self::Notice(_)
             | Self::Results(_)
             | Self::Seal(_)
             | Self::History(_) => Lane::Control,
@@ -157,6 +185,7 @@ impl Message {
             Self::Uplink(UplinkMessage::Echo(_)) => "echo",
             Self::Loss(LossMessage::Question) => "loss-question",
             Self::Loss(LossMessage::Denial) => "loss-denial",
+            Self::Notice(Notice::Release(_)) => "release",
             Self::ReadIndex(ReadIndexMessage::Request(_)) => "read-index-request",
             Self::ReadIndex(ReadIndexMessage::Reply(..)) => "read-index",
             Self::Results(ResultsMessage::Shares(_)) => "result-shares",

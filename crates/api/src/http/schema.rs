@@ -374,6 +374,10 @@ pub struct NodeStatus {
     refill_blocks: u64,
     /// How many members say that their history is whole, itself included.
     whole_members: u32,
+    /// Its release, and after a slash the newest protocol version of that: "0.1.0/7".
+    release: String,
+    /// By each member's index, the percentage of the last 100 blocks for which its vote came here in time.
+    votes_in_time: std::collections::BTreeMap<String, u8>,
 }
 
 #[cfg(test)]
@@ -424,6 +428,8 @@ mod tests {
             history_whole: true,
             refill_blocks: 0,
             whole_members: 1,
+            release: "0.1.0/7".into(),
+            votes_in_time: [(validator, 100)].into(),
             handover: Some(Default::default()),
         });
     }

@@ -5,7 +5,7 @@ use futures_util::future::join_all;
 use serde_json::json;
 use tidewater_api::json;
 use tidewater_client::{LogRecord, NodeStatus, ReadError};
-use tidewater_protocol::{Committee, Position};
+use tidewater_protocol::{Committee, Position, ValidatorIndex};
 
 use crate::connection::Connection;
 use crate::describe;
@@ -71,12 +71,13 @@ impl Status {
         validators.sort_by_key(|validator| validator.index());
         let answers = join_all(validators.iter().map(|validator| validator.status())).await;
 
-        let heading = ["index", "name", "round", "block", "transfers", "peers", "state"];
+        let heading =
+            ["index", "name", "round", "block", "transfers", "peers", "votes", "release", "state"];
         let mut rows = vec![heading.map(String::from)];
         let mut values = Vec::new();
         let members = &committee.configuration().validators;
         for (index, (member, answer)) in members.iter().zip(&answers).enumerate() {
-            rows.push(row(index, &member.name, answer));
+            rows.push(row(index, &member.name, answer, votes_in_time(index, &answers)));
             values.push(match answer {
                 Ok(status) => json!(status),
                 Err(error) => json!({ "validator": index, "error": error.to_string() }),
@@ -91,7 +92,21 @@ impl Status {
     }
 }
 
-fn row(index: usize, name: &str, answer: &Result<NodeStatus, ReadError>) -> [String; 7] {
+/// The median of what the validators have seen of this member's votes, so that no liar decides it.
+fn votes_in_time(index: usize, answers: &[Result<NodeStatus, ReadError>]) -> Option<u8> {
+    let member = ValidatorIndex(index.try_into().ok()?);
+    let mut seen =
+        Vec::from_iter(answers.iter().flatten().filter_map(|it| it.votes_in_time.get(&member)));
+    seen.sort_unstable();
+    seen.get(seen.len() / 2).map(|&&it| it)
+}
+
+fn row(
+    index: usize,
+    name: &str,
+    answer: &Result<NodeStatus, ReadError>,
+    votes: Option<u8>,
+) -> [String; 9] {
     let [round, block, transfers, peers] = match answer {
         Ok(it) => [it.round.0, it.executed_height.0, it.log_length.0, it.connected_peers.into()]
             .map(|number| number.to_string()),
@@ -99,6 +114,7 @@ fn row(index: usize, name: &str, answer: &Result<NodeStatus, ReadError>) -> [Str
     };
     let state = match answer {
         Ok(status) if !status.caught_up => "behind".into(),
+        Ok(_) if votes.is_some_and(|it| it < NodeStatus::SLOW_BELOW) => "ready, but slow".into(),
         Ok(status) if !status.history_whole => {
             format!("ready, {} blocks to refill", status.refill_blocks)
         }
@@ -106,5 +122,8 @@ fn row(index: usize, name: &str, answer: &Result<NodeStatus, ReadError>) -> [Str
         Ok(_) => "ready".into(),
         Err(error) => format!("no answer: {}", error.to_string().escape_debug()),
     };
-    [index.to_string(), name.into(), round, block, transfers, peers, state]
+    let votes = votes.map_or("-".into(), |percentage| format!("{percentage}%"));
+    let release = answer.as_ref().ok().map(|it| it.release.as_str()).filter(|it| !it.is_empty());
+    let release = format!("{:.20}", release.unwrap_or("-").escape_debug().to_string());
+    [index.to_string(), name.into(), round, block, transfers, peers, votes, release, state]
 }

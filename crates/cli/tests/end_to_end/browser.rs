@@ -46,6 +46,10 @@ impl Browser {
         Self { client: client.unwrap(), runtime, _driver: driver, _profile: profile }
     }
 
+    pub fn resize(&self, width: u32, height: u32) {
+        self.runtime.block_on(self.client.set_window_size(width, height)).unwrap();
+    }
+
     pub fn visit(&self, url: &str) {
         self.runtime.block_on(self.client.goto(url)).unwrap();
     }

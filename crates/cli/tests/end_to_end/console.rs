@@ -37,6 +37,11 @@ fn the_console_follows_payments_a_dead_peer_and_its_own_validator_going_away() {
     browser.expect("#log-length output", "1");
     assert_eq!(browser.texts("#validators td.health"), ["Healthy"; 4]);
     browser.expect("#blocks td.name", "validator-");
+    browser.expect("#validators td.release", env!("CARGO_PKG_VERSION"));
+    browser.resize(1440, 900);
+    let cut_off = "return [...document.querySelectorAll('#validators :is(th, td, bdi)')]
+        .filter((it) => it.scrollWidth > it.clientWidth + 1).map((it) => it.textContent)";
+    assert_eq!(browser.evaluate(cut_off), json!([]));
 
     let signed = format!("send --from {ALICE} --to {BOB} --amount 0.07 --sign-only");
     let body = json!({ "transfers": [folder.run(&signed).output.trim()] }).to_string();

@@ -117,6 +117,8 @@ pub fn status(keys: &TestNetwork, height: u64) -> NodeStatus {
         history_whole: true,
         refill_blocks: 0,
         whole_members: 4,
+        release: String::new(),
+        votes_in_time: Default::default(),
         handover: None,
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
+use tidewater_api::NodeStatus;
 use tidewater_protocol::{Member, ValidatorIndex};
 use tidewater_validator::{Readiness, Status, Tip};
 
@@ -29,6 +30,9 @@ pub(super) struct Row<'a> {
     /// `None` until it has told us anything.
     lag_blocks: Option<u64>,
     round_trip_ms: Option<f64>,
+    /// The percentage of the last blocks for which its vote came in time.
+    votes_in_time: Option<u8>,
+    release: Option<String>,
     /// Its part of the committed data.
     share: f64,
     /// The part of its data that took no effect.
@@ -43,6 +47,7 @@ pub(super) struct Row<'a> {
 #[serde(rename_all = "snake_case")]
 enum Health {
     Healthy,
+    Slow,
     Lagging,
     Unreachable,
 }
@@ -57,6 +62,7 @@ pub(super) fn rows<'a>(
     let links: BTreeMap<_, _> = parts.links.statistics().collect();
     let charges = parts.evidence.charges();
     let history = parts.history();
+    let standings = parts.queries.progress.borrow().members.clone();
     let row = |(index, member): (ValidatorIndex, &'a Member)| {
         let link = links.get(&index).filter(|link| link.is_connected());
         let (health, lag_blocks) = if index == me {
@@ -64,6 +70,9 @@ pub(super) fn rows<'a>(
         } else {
             judge_peer(link.is_some(), parts.metrics.recent.reached(index), status.committed)
         };
+        let standing = standings.get(index.as_usize());
+        let votes_in_time = standing.and_then(|it| it.votes_in_time);
+        let is_slow = votes_in_time.is_some_and(|it| it < NodeStatus::SLOW_BELOW);
         let used = status.dissemination.windows.get(usize::from(index.0));
         let quota = used.map_or(0.0, |used| {
             let bytes = used.bytes as f64 / current.parameters.author_window_bytes as f64;
@@ -73,7 +82,9 @@ pub(super) fn rows<'a>(
             index,
             name: &member.name,
             region: &member.region,
-            health,
+            health: if health == Health::Healthy && is_slow { Health::Slow } else { health },
+            votes_in_time,
+            release: standing.and_then(|it| it.release).map(|it| it.to_string()),
             is_whole: if index == me {
                 history.is_whole
             } else {

@@ -63,6 +63,7 @@ impl Traffic {
             Message::Handover(_) | Message::Loss(_) => "handover",
             Message::ReadIndex(_) => "read-index",
             Message::Clocks(_) => "clocks",
+            Message::Notice(_) => "notices",
         };
         let labels = [("part", part), ("kind", message.kind())];
         self.messages.get_or_create(&labels).inc_by(copies as u64);

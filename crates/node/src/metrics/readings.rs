@@ -41,6 +41,7 @@ impl Collector for Readings {
         self.write_history(&mut page)?;
         self.write_queues(&mut page, &status)?;
         self.write_peers(&mut page, &status)?;
+        self.write_members(&mut page)?;
         self.write_certificate(&mut page)?;
         self.write_machine(&mut page)
     }
@@ -165,6 +166,20 @@ impl Readings {
             });
             page.write(description, rows)
         })
+    }
+
+    fn write_members(&self, page: &mut Page) -> fmt::Result {
+        let members = self.0.queries.progress.borrow().members.clone();
+        let members = (0_u16..).zip(&*members);
+        let votes = members
+            .clone()
+            .filter_map(|(peer, it)| Some((peer, f64::from(it.votes_in_time?) / 100.0)));
+        let help = "The part of the last 100 blocks for which its vote came in time.";
+        page.by_peer((Gauge, "peer_votes_in_time_ratio", help), votes)?;
+        let releases = members.filter_map(|(peer, it)| {
+            Some((Some([("peer", peer.to_string()), ("release", it.release?.to_string())]), 1.0))
+        });
+        page.write((Gauge, "peer_release", "1 for the release that it says it runs."), releases)
     }
 
     fn write_machine(&self, page: &mut Page) -> fmt::Result {

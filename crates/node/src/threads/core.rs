@@ -16,6 +16,7 @@ use super::too_old::Mute;
 use super::{Stop, TooOld, peers};
 use crate::loss_inquiry::LossInquiry;
 use crate::mailboxes::{Arrival, Hold};
+use crate::members::Members;
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::queries::Progress;
@@ -86,6 +87,7 @@ pub(crate) struct Core<'a> {
     parts: &'a Parts,
     progress: watch::Sender<Progress>,
     tracer: Tracer,
+    members: Members,
     listener: Listener,
     /// Whether the signer has told of any loss that was accepted.
     has_recalled: bool,
@@ -112,6 +114,7 @@ impl<'a> Core<'a> {
             machine,
             machines,
             tracer: Tracer::new(seat.me()),
+            members: Members::new(&seat, parts.release()),
             listener: Listener::new(),
             has_recalled,
             inquiry: LossInquiry::if_needed(&seat).filter(|_| !has_recalled),
@@ -189,6 +192,7 @@ impl<'a> Core<'a> {
         self.machine =
             self.machines.make(&self.seat, &parts.memory.read(), restored, parts.clock.now());
         (self.tracer, self.publish_at) = (Tracer::new(self.seat.me()), Uptime(0));
+        self.members = Members::new(&self.seat, parts.release());
         let committee = &self.seat.committee;
         tracing::info!(
             epoch = %committee.epoch(),
@@ -290,8 +294,10 @@ impl<'a> Core<'a> {
         if let Input::Connected(peer) = input {
             self.listener.on_connected(peer);
         }
+        self.members.on_input(now.uptime, &input, &mut actions);
         self.machine.handle(now, input, &mut actions);
         for action in actions.drain(..) {
+            self.members.on_action(now.uptime, &action);
             self.tracer.on_action(now.uptime, &action, &self.parts.metrics);
             self.carry_out(action, &hold);
         }
@@ -379,7 +385,13 @@ impl<'a> Core<'a> {
         let is_too_old = TooOld::for_epoch(committee, self.machines.newest_version).is_some();
         let is_shunned = self.listener.is_shunned(now, committee, &self.parts.links);
         let is_exempt = status.readiness.is_caught_up() || !is_member || is_too_old;
-        self.progress.send_replace(Progress::new(status, is_member, is_shunned && !is_exempt));
+        let members = self.members.standings(now, &self.parts.links);
+        self.progress.send_replace(Progress::new(
+            status,
+            is_member,
+            is_shunned && !is_exempt,
+            members,
+        ));
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }
 }

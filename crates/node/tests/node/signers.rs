@@ -209,3 +209,33 @@ fn signers_that_run_twice_too_prevent_no_fork() {
     });
     assert_eq!(positions[0], positions[1]);
 }
+
+#[test]
+fn a_member_that_does_not_vote_is_shown_as_slow_by_its_peers_and_each_release_is_known() {
+    let mut testnet = Testnet::write(4);
+    let start_signer = move_signer_out(&mut testnet, 3);
+    let signer = start_signer();
+    testnet.start_the_rest();
+    let series = |peer| format!(r#"tidewater_peer_votes_in_time_ratio{{peer="{peer}"}}"#);
+    let wait_for_votes = |peer: u16, holds: fn(f64) -> bool| {
+        wait_until("its votes are counted", || {
+            pay(&testnet, 0);
+            testnet.metric(0, &series(peer)).is_some_and(holds)
+        });
+    };
+    (0..4).for_each(|peer| wait_for_votes(peer, |ratio| ratio >= 0.5));
+    let release = testnet.ask(3, async |it| it.status().await).unwrap().release;
+    assert!(release.starts_with(env!("CARGO_PKG_VERSION")), "{release}");
+    let told = format!(r#"tidewater_peer_release{{peer="3",release="{release}"}}"#);
+    assert_eq!(testnet.metric(0, &told), Some(1.0));
+
+    drop(signer);
+    wait_for_votes(3, |ratio| ratio < 0.5);
+    let status = testnet.ask(0, async |it| it.status().await).unwrap();
+    assert!(status.votes_in_time[&ValidatorIndex(3)] < 50, "{status:?}");
+    wait_until("the console says so", || {
+        let overview = testnet.admin(0, "/console/overview").1;
+        let overview: serde_json::Value = serde_json::from_str(&overview).unwrap();
+        overview["validators"][3]["health"] == "slow"
+    });
+}

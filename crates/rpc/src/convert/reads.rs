@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tidewater_protocol::{
     Epoch, Height, Inclusion, LogEntry, Position, ProvenResults, Receipt, Round, Timestamp,
-    Transfer,
+    Transfer, ValidatorIndex,
 };
 
 use super::proofs::{outcome, outcome_fields};
@@ -118,6 +118,10 @@ impl From<proto::GetLogRequest> for LogQuery {
 
 impl From<NodeStatus> for proto::NodeStatus {
     fn from(status: NodeStatus) -> Self {
+        let votes = |(member, percentage): (ValidatorIndex, u8)| proto::VotesInTime {
+            validator: member.0.into(),
+            percentage: percentage.into(),
+        };
         Self {
             network: copy(&status.network.0),
             epoch: status.epoch.0,
@@ -133,6 +137,8 @@ impl From<NodeStatus> for proto::NodeStatus {
             history_whole: status.history_whole,
             refill_blocks: status.refill_blocks,
             whole_members: status.whole_members,
+            release: status.release,
+            votes_in_time: status.votes_in_time.into_iter().map(votes).collect(),
             leaders: status.leaders.iter().map(|leader| leader.0.into()).collect(),
         }
     }
@@ -142,6 +148,9 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
     type Error = Malformed;
 
     fn try_from(message: proto::NodeStatus) -> Result<Self, Malformed> {
+        let votes = |it: proto::VotesInTime| {
+            validator(it.validator).map(|member| (member, it.percentage.min(100) as u8))
+        };
         Ok(Self {
             network: fixed(&message.network, "network id")?,
             epoch: Epoch(message.epoch),
@@ -157,6 +166,12 @@ impl TryFrom<proto::NodeStatus> for NodeStatus {
             history_whole: message.history_whole,
             refill_blocks: message.refill_blocks,
             whole_members: message.whole_members,
+            release: message.release,
+            votes_in_time: message
+                .votes_in_time
+                .into_iter()
+                .map(votes)
+                .collect::<Result<_, _>>()?,
             leaders: message.leaders.into_iter().map(validator).collect::<Result<_, _>>()?,
         })
     }

@@ -35,7 +35,7 @@ impl Validator {
             Message::Seal(SealMessage::Request(cuts)) => self.seals.on_request(peer, cuts, actions),
             Message::Uplink(message) => self.uplink.on_message(now, peer, message, actions),
             // The timekeeper or the node has had it.
-            Message::Clocks(_) | Message::Loss(_) => {}
+            Message::Clocks(_) | Message::Loss(_) | Message::Notice(_) => {}
             Message::History(HistoryMessage::PartWanted(part)) => {
                 self.history_server.on_part_wanted(now, peer, part, actions);
             }

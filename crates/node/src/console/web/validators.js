@@ -14,6 +14,7 @@ const CONDITIONS = {
   duplicate: { tone: "bad", sign: "■", word: "Ran twice" },
   unreachable: { tone: "bad", sign: "✕", word: "Unreachable" },
   lagging: { tone: "warning", sign: "▲", word: "Lagging" },
+  slow: { tone: "warning", sign: "▼", word: "Slow" },
   healthy: { tone: "good", sign: "●", word: "Healthy" },
 };
 
@@ -48,8 +49,10 @@ function columns({ validators, me, leader }, isWide) {
     ...wide("Region", "region", (it) => foreign(it.region)),
     ...wide("Health", "health", (it) => CONDITIONS[conditionOf(it)].word),
     ...wide("History", "history", (it) => (it.is_whole ? "Whole" : "Not whole")),
+    ...wide("Release", "release", (it) => it.release ?? format.NONE),
     ...wide("Round trip", "number trip", (it) => format.duration(it.round_trip_ms)),
     ["Lag", "number lag", (it) => (it.lag_blocks == null ? format.NONE : format.compact(it.lag_blocks))],
+    ["Votes", "number votes", (it) => (it.votes_in_time == null ? format.NONE : `${it.votes_in_time}%`)],
     [isWide ? "Share of data" : "Data", "meter share", (it) =>
       element("div", {}, bar(it.share / fullShare), format.percent(it.share, 1))],
     ["Junk", "number junk", (it) => format.percent(it.junk)],
@@ -63,19 +66,20 @@ function showTables(overview) {
   const count = Math.min(Math.ceil(validators.length / MAX_IN_ONE_TABLE), MAX_TABLES);
   const length = Math.ceil(validators.length / count);
   const shown = columns(overview, count === 1);
-  const attributes = (it) => ({ class: conditionOf(it), title: `${it.name}, ${it.region}` });
+  const attributes = (it) => ({ class: conditionOf(it), title: [it.name, it.region, it.release ?? []].flat().join(", ") });
   const part = (_, at) => table(shown, validators.slice(at * length, (at + 1) * length), attributes);
   document.querySelector("#validators div").className = count === 1 ? "wide" : "narrow";
   fill("#validators div", ...Array.from({ length: count }, part));
 }
 
-function complaint({ lies, has_run_twice, health, lag_blocks }) {
+function complaint({ lies, has_run_twice, health, lag_blocks, votes_in_time }) {
   if (lies.length) {
     const proof = element("a", { href: "evidence", download: "evidence.json" }, "proof");
     return [`${lies.map((lie) => LIES[lie] ?? lie).join(" and ")}: `, proof];
   }
   if (has_run_twice) return ["two processes have used its key"];
   if (health === "unreachable") return ["cannot be reached"];
+  if (health === "slow") return [`votes in time for ${votes_in_time}% of the blocks`];
   return [lag_blocks ? `is ${format.plural(lag_blocks, "block")} behind` : "is not keeping up"];
 }
 
