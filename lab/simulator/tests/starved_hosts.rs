@@ -44,6 +44,17 @@ fn the_same_hosts_carry_that_load_in_time_while_no_quorum_needs_them() {
 }
 
 #[test]
+fn liars_that_look_alive_and_vouch_for_nothing_break_no_promise() {
+    use FaultKind::{FeignQuick, FeignSlow, NeverVouch, OnlyPing};
+    for kind in [OnlyPing, NeverVouch, FeignSlow, FeignQuick] {
+        let faults = format!("[[fault]]\nat_s = 1\nkind = '{kind}'\nwho = 'random:f'");
+        let run = sound(&four_hosts(20_000.0, 6.0, &faults));
+        assert!(run.effects.contains_key(&kind));
+        assert!(run.submissions.iter().all(|it| it.position().is_some()), "{kind}");
+    }
+}
+
+#[test]
 fn each_seed_starves_three_other_hosts_and_none_of_the_third() {
     for situation in Situation::ALL.into_iter().filter(|it| it.name.starts_with("starved-")) {
         let draw = |seed| {

@@ -35,6 +35,9 @@ const SYNC_GAP_PER_VALIDATOR: Duration = Duration::from_micros(50);
 /// The requests that a host has received and not read are at most this much work for its API.
 const MOST_UNREAD_US: f64 = 20_000.0;
 
+/// With the default limits of Z1, which a run shrinks.
+const TRANSFERS_IN_A_CUT: f64 = 500_000.0;
+
 /// What HTTP/2 lets a client send of a call before it has been read.
 const FIRST_WINDOW_BYTES: f64 = 65_535.0;
 
@@ -173,7 +176,11 @@ impl Machine {
         self.spend(Thread::Executor, costs::EXECUTE.of(transfers), Task::Execute);
         self.cpu.charge(Thread::Keeper.index(), costs::KEEPER_US_PER_TRANSFER * transfers);
         if world.scenario.hardware.is_starved {
-            self.cpu.charge(Thread::Chunker.index(), costs::CHUNKER_US_PER_TRANSFER * transfers);
+            // Execution waits for a chunker that is a whole cut behind (E13), as if it did that work.
+            let cut_us = costs::CHUNKER_US_PER_TRANSFER * TRANSFERS_IN_A_CUT;
+            let is_awaited = self.cpu.backlog_us(Thread::Chunker.index()) > cut_us;
+            let thread = if is_awaited { Thread::Executor } else { Thread::Chunker };
+            self.cpu.charge(thread.index(), costs::CHUNKER_US_PER_TRANSFER * transfers);
         }
     }
 

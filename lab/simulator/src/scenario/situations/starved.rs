@@ -58,6 +58,22 @@ pub fn third_overgrants(scenario: Scenario) -> Scenario {
     with_file(scenario, target!("third-overgrants"))
 }
 
+pub fn third_only_ping(scenario: Scenario) -> Scenario {
+    with_file(scenario, target!("third-only-ping"))
+}
+
+pub fn third_never_vouch(scenario: Scenario) -> Scenario {
+    with_file(scenario, target!("third-never-vouch"))
+}
+
+pub fn third_feign_slow(scenario: Scenario) -> Scenario {
+    with_file(scenario, target!("third-feign-slow"))
+}
+
+pub fn third_feign_quick(scenario: Scenario) -> Scenario {
+    with_file(scenario, target!("third-feign-quick"))
+}
+
 pub fn overload(mut scenario: Scenario) -> Scenario {
     scenario.workload.rate_per_s = 2.0 * CAPACITY_PER_S;
     with_file(scenario, target!("overload"))
