@@ -5,7 +5,7 @@ import * as format from "./format.js";
 
 /** A committee larger than this is set in several narrow tables. */
 const MAX_IN_ONE_TABLE = 12;
-const MAX_TABLES = 4;
+const MAX_TABLES = 3;
 const HIGH_QUOTA = 0.8;
 
 // Each has a sign of its own, for those who cannot tell the colours apart.
