@@ -52,6 +52,11 @@ tests:
         values: 0+60x41
       - series: tidewater_stage_seconds_sum{stage="fetch"}
         values: 0+6x20 300+180x20
+      # 250 ms across continents, and then a leader drags by 400 ms.
+      - series: tidewater_stage_seconds_count{stage="order"}
+        values: 0+60x41
+      - series: tidewater_stage_seconds_sum{stage="order"}
+        values: 0+15x20 339+39x20
       - series: tidewater_transfers_submitted_total
         values: 0+100x41
       - series: tidewater_transfers_refused_total{reason="busy"}
@@ -110,6 +115,7 @@ tests:
           - { labels: '{alertname="TidewaterArchiveFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterCodingFailing"}', value: 1 }
           - { labels: '{alertname="TidewaterSlowReceipts"}', value: 1 }
+          - { labels: '{alertname="TidewaterSlowLeader"}', value: 1 }
           - { labels: '{alertname="TidewaterRefusing"}', value: 1 }
           - { labels: '{alertname="TidewaterShortOfCpu"}', value: 1 }
           - { labels: '{alertname="TidewaterMemoryHigh"}', value: 1 }

@@ -173,6 +173,18 @@ groups:
           description: >-
             Find the long stage in `tidewater_stage_seconds` (docs/monitoring.md).
 
+      - alert: TidewaterSlowLeader
+        expr: |
+          rate(tidewater_stage_seconds_sum{stage="order"}[2m])
+          / (rate(tidewater_stage_seconds_count{stage="order"}[2m]) > 0) > 0.6
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A batch takes over 600 ms on average to get into a block."
+          description: >-
+            `tidewater_leader` says who leads. If the other members have this alert too, and it begins and ends
+            with that leader, call its operator. If it goes on, remove the member (docs/monitoring.md).
+
       - alert: TidewaterRefusing
         expr: |
           sum without (reason) (rate(tidewater_transfers_refused_total{reason="busy"}[2m]))

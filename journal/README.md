@@ -70,6 +70,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A first reader, and an attack on the new rules](attacking-the-new-rules.md)
 - [Leaders that hold a round open, or are gone](leaders-that-linger.md)
 - [Losing a third of the validators at once](a-third-down.md)
+- [Keeping the election: the replacement that did worse](keeping-the-election.md)
 - [An election must wait for its slowest voter](slowest-voter.md)
 - [Three hundred validators that could not elect a leader](three-hundred-validators.md)
 - [A wiped validator never quite stops counting as faulty](wiped-disks.md), revised by the next entry

@@ -21,6 +21,9 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [ordering-24: beyond about 800 validators, a block can outgrow a message](ordering-24-a-block-of-a-thousand-bundles.md)
 - [ordering-25: under a light load the leader sends over three times the mean](ordering-25-the-leaders-uplink.md)
 - [ordering-27: batches wait for the leader's clock](ordering-27-batches-wait-for-the-leaders-clock.md)
+- [ordering-28: a liar claims the best place, gets the lead, and drags](ordering-28-a-liar-claims-the-lead.md)
+- [wild-10: a leader with a slow signer kept the lead](wild-10-a-slow-signer.md)
+- [leaders-1: a planned stop of the leader cost an election](leaders-1-a-planned-stop.md)
 - [ordering-12: `leaders-stretch-patience` misses its p99 of 3 s in a few seeds](ordering-12-stretched-patience.md)
 - [ordering-13: full blocks excused a censor, if a block could not hold one batch of every author](ordering-13-small-blocks-excuse-a-censor.md)
 - [ordering-14: with a great skew and a short life of batches, liars could frame an honest leader](ordering-14-short-lives-frame-leaders.md)

@@ -2,7 +2,7 @@
 //!
 //! | kinds | done by | how |
 //! |---|---|---|
-//! | crash, wipe, rollback, pause, corrupt-disk | this module | signals, and the files of the data folder |
+//! | crash, restart, wipe, rollback, pause, corrupt-disk | this module | signals, and the files of the data folder |
 //! | wipe-in-turn | this module | as wipe, when the [operator's test](crate::turns) allows |
 //! | slow-cpu | a [throttle](crate::throttle) for each victim | short stops |
 //! | partition, loss | the [relays](crate::relay) | bytes are held; packets are dropped |
@@ -41,12 +41,14 @@ pub fn needs_relays(plan: &FaultPlan) -> bool {
 /// program.
 pub fn needs_hooks(plan: &FaultPlan, validators: usize, seed: u64) -> BTreeSet<u16> {
     use FaultKind::{
-        CorruptDisk, Crash, Equivocate, Loss, Partition, Pause, Rollback, SlowCpu, Wipe, WipeInTurn,
+        CorruptDisk, Crash, Equivocate, Loss, Partition, Pause, Restart, Rollback, SlowCpu, Wipe,
+        WipeInTurn,
     };
     let is_outside = |kind| {
         matches!(
             kind,
             Crash
+                | Restart
                 | Wipe
                 | WipeInTurn
                 | Rollback
@@ -243,6 +245,7 @@ impl<'a> Injector<'a> {
             }
             FaultKind::CorruptDisk => ("bytes_damaged", self.corrupt_disks(strike)?),
             FaultKind::Equivocate => ("twins_started", self.start_twins(strike).await?),
+            FaultKind::Restart => ("processes_told_to_stop", process::terminate(&homes)),
             kind if kind.kills() => ("processes_killed", process::kill(&homes).await?),
             _ => return Ok(()),
         };
@@ -308,6 +311,9 @@ impl<'a> Injector<'a> {
         }
         if strike.kind() == FaultKind::Equivocate {
             process::kill(&self.homes(strike, true)).await?;
+        }
+        if strike.kind() == FaultKind::Restart {
+            process::await_ends(&self.homes(strike, false)).await?;
         }
         for validator in self.victims(strike) {
             if strike.kind().kills() && !self.suffers(validator, now_us, FaultKind::kills) {

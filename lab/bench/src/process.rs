@@ -128,8 +128,11 @@ pub fn raise_open_file_limit() -> Result<()> {
 
 /// The living process of a home folder. Ids are reused, so it must also be working there.
 pub(crate) fn find(home: &Path) -> Option<Process> {
-    let id = fs::read_to_string(home.join(ID_FILE)).ok()?.trim().parse().ok()?;
-    Process::new(id).ok().filter(|process| process.cwd().is_ok_and(|folder| folder == home))
+    last_started(home).filter(|process| process.cwd().is_ok_and(|folder| folder == home))
+}
+
+fn last_started(home: &Path) -> Option<Process> {
+    Process::new(fs::read_to_string(home.join(ID_FILE)).ok()?.trim().parse().ok()?).ok()
 }
 
 /// Signals the process of a home folder, and says whether there was one.
@@ -143,11 +146,25 @@ pub(crate) fn signal(home: &Path, signal: Signal) -> bool {
 pub(crate) async fn kill(homes: &[PathBuf]) -> Result<u64> {
     let doomed: Vec<Process> = homes.iter().filter_map(|home| find(home)).collect();
     let killed = homes.iter().filter(|home| signal(home, Signal::KILL)).count();
-    // A process lets go of its files only when the last of its threads has gone.
-    let lingers =
-        |process: &Process| process.stat().is_ok_and(|s| s.state != 'Z' || s.num_threads > 1);
     wait_until(|| !doomed.iter().any(lingers)).await.context("a process outlived SIGKILL")?;
     Ok(killed as u64)
+}
+
+/// Sends SIGTERM to the processes of some home folders, and returns how many there were.
+pub(crate) fn terminate(homes: &[PathBuf]) -> u64 {
+    homes.iter().filter(|home| signal(home, Signal::TERM)).count() as u64
+}
+
+/// Waits until those have ended, and their ports and files are free.
+pub(crate) async fn await_ends(homes: &[PathBuf]) -> Result<()> {
+    // One that is ending has no working folder any more, by which `find` would know it.
+    let ending: Vec<Process> = homes.iter().filter_map(|home| last_started(home)).collect();
+    wait_until(|| !ending.iter().any(lingers)).await.context("a process outlived SIGTERM")
+}
+
+/// A process lets go of its files only when the last of its threads has gone.
+fn lingers(process: &Process) -> bool {
+    process.stat().is_ok_and(|stat| stat.state != 'Z' || stat.num_threads > 1)
 }
 
 /// Freezes the processes of some home folders, and returns how many the system shows as stopped.

@@ -14,6 +14,8 @@ pub const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 const SLOT: Duration = Duration::from_millis(10);
 const WAITING: u8 = 1;
 const ACKED: u8 = 2;
+/// In a stall, fewer receipts come than in this time at the mean rate.
+const TRICKLE: Duration = Duration::from_millis(50);
 
 /// A time in which nothing is promised.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,10 +26,11 @@ pub struct Outage {
     pub homes: Option<Vec<u16>>,
 }
 
-/// For every 10 ms of a run: whether a transfer was waiting, and whether a receipt came.
+/// For every 10 ms of a run: whether a transfer was waiting, and how many receipts came.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     slots: Vec<u8>,
+    receipts: Vec<u32>,
 }
 
 impl Progress {
@@ -37,10 +40,11 @@ impl Progress {
         let slot = |time: Timestamp| (time.since(start).as_micros() / SLOT.as_micros()) as usize;
         let length = submissions.iter().map(|sent| slot(sent.ended_at) + 1).max().unwrap_or(0);
         let mut slots = vec![0; length];
-        let mut changes = vec![0_i64; length];
+        let (mut changes, mut receipts) = (vec![0_i64; length], vec![0; length]);
         for sent in first_answers(submissions) {
             if sent.position().is_some() {
                 slots[slot(sent.ended_at)] = ACKED;
+                receipts[slot(sent.ended_at)] += 1;
             }
             count_wait(sent, sent.sent_at..sent.ended_at, outages, &mut |wait| {
                 changes[slot(wait.start)] += 1;
@@ -52,13 +56,33 @@ impl Progress {
             waiting += change;
             *flags |= if waiting > 0 { WAITING } else { 0 };
         }
-        Self { slots }
+        Self { slots, receipts }
     }
 
     /// Adds another shard of the same run.
     pub fn merge(&mut self, other: &Self) {
         self.slots.resize(self.slots.len().max(other.slots.len()), 0);
         self.slots.iter_mut().zip(&other.slots).for_each(|(ours, theirs)| *ours |= theirs);
+        self.receipts.resize(self.slots.len(), 0);
+        self.receipts.iter_mut().zip(&other.receipts).for_each(|(ours, theirs)| *ours += theirs);
+    }
+
+    /// The longest time in these seconds of the run in which transfers waited, and next to no
+    /// receipts came. A few receipts cut a [gap](Self::longest_gap) in two, but not this.
+    pub fn longest_stall(&self, seconds: Range<f64>) -> Duration {
+        let slot = |at_s: f64| ((at_s / SLOT.as_secs_f64()) as usize).min(self.slots.len());
+        let (first, end) = (slot(seconds.start), slot(seconds.end));
+        let total: u32 = self.receipts[first..end].iter().sum();
+        let trickle = f64::from(total) * TRICKLE.as_secs_f64() / (seconds.end - seconds.start);
+        let stall_from = |from: usize| {
+            let mut count = 0;
+            let goes_on = |&at: &usize| {
+                count += self.receipts[at];
+                self.slots[at] & WAITING != 0 && f64::from(count) <= trickle
+            };
+            (from..end).take_while(goes_on).count() as u32
+        };
+        SLOT * (first..end).map(stall_from).max().unwrap_or(0)
     }
 
     /// The longest time in which transfers waited and none got a receipt, to within 20 ms, and

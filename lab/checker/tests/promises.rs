@@ -273,6 +273,16 @@ fn only_waiting_that_a_quorum_could_have_ended_is_a_gap() {
     let mut merged = Progress::new(START, &stalled, &[]);
     merged.merge(&Progress::new(START, &[wait(2, 14, 15)], &[]));
     assert_eq!(check_recovery(&merged), None);
+
+    // One receipt cuts a gap in two, but no stall, if thousands come in a usual second.
+    let network = TestNetwork::new(4);
+    let usual = (100..2_100)
+        .map(|amount| Submission { id: network.transfer(0, 1, amount).id(), ..wait(0, 0, 1) });
+    let trickle = Vec::from_iter(usual.chain([stalled[1], wait(2, 14, 15)]));
+    let progress = Progress::new(START, &trickle, &[]);
+    assert_eq!(progress.longest_gap().0.as_secs_f64().round(), 10.0);
+    assert_eq!(progress.longest_stall(0.0..30.0).as_secs_f64().round(), 20.0);
+    assert_eq!(progress.longest_stall(0.0..12.0).as_secs_f64().round(), 7.0);
 }
 
 #[test]

@@ -19,5 +19,6 @@ mod normal;
 mod old_versions;
 mod restarts;
 mod sabotage;
+mod slow_leaders;
 mod statements;
 mod timeouts;

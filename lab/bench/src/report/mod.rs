@@ -72,6 +72,9 @@ pub struct Report {
     pub worst_client_acked_share: f64,
     /// The longest time without a new receipt, while a quorum could talk and transfers waited.
     pub longest_ack_gap_s: f64,
+    /// The same with next to no receipts, in the sending period after the warm-up.
+    #[serde(default)]
+    pub longest_stall_s: f64,
     /// The same for the one client that went longest without. Early reports lack it.
     #[serde(default)]
     pub longest_client_gap_s: f64,
@@ -203,6 +206,9 @@ impl Report {
             worst_second_p99_ms: worst_p99_ms(seconds),
             worst_client_acked_share: shares.fold(1.0, f64::min),
             longest_ack_gap_s: summary.progress.longest_gap().0.as_secs_f64(),
+            longest_stall_s: (summary.progress)
+                .longest_stall(run.workload.warm_s()..run.workload.seconds)
+                .as_secs_f64(),
             longest_client_gap_s: summary.longest_client_gap_s,
             generator_lag_ms: Quantiles::of(&run.generator_lag),
             clients: run.clients.clone(),
@@ -246,6 +252,7 @@ impl FaultReport {
             FaultKind::Equivocate => saw("connections_with_twins"),
             FaultKind::SlowCpu => saw("stops_seen"),
             FaultKind::Crash => saw("processes_killed"),
+            FaultKind::Restart => saw("processes_told_to_stop"),
             _ => effects.values().any(|&count| count > 0),
         };
         let (fault, victims) = (strike.fault.clone(), strike.victims.clone());

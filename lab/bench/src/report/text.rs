@@ -28,6 +28,7 @@ impl Display for Report {
         row("generator", &format!("late by {}", self.generator_lag_ms))?;
         let (all, one) = (self.longest_ack_gap_s, self.longest_client_gap_s);
         row("longest gap", &format!("{all:.2} s between receipts; {one:.2} s for one client"))?;
+        row("stall", &format!("{:.2} s with next to no receipts", self.longest_stall_s))?;
         row("a validator", &costs.resources())?;
         row("network", &costs.network())?;
         row("stages, ms", &list(&costs.stage_mean_ms))?;

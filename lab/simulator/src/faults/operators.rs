@@ -339,6 +339,12 @@ fn needs_larger_batches(
 /// Other limits, some lower and some higher, as far as an amendment may set them. And a currency.
 fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Change> {
     let (old, random) = (governance.configuration(), &mut world.random);
+    let currency: Currency = "EUR".parse().expect("it is a currency code");
+    let rules = CurrencyRules { currency, ..old.currencies[0] };
+    // A run for speed measures the handover alone, and no amendment may set its shrunk limits.
+    if world.scenario.is_sampled {
+        return vec![world.keys.add_currency(rules, TestNetwork::ISSUER)];
+    }
     let mut pick = |choices: &[u32]| *choices.choose(random).expect("there is a choice");
     let mut parameters = Parameters {
         max_deadline_ahead_ms: (old.parameters.max_deadline_ahead_ms + pick(&[0, 14_000]))
@@ -375,9 +381,7 @@ fn new_rules(governance: &Governance, world: &mut Surroundings<'_>) -> Vec<Chang
     let least_ms = parameters.least_deadline_ahead_ms(world.scenario.hosts());
     parameters.max_deadline_ahead_ms = parameters.max_deadline_ahead_ms.max(least_ms);
     let mut changes = vec![Change::SetParameters(parameters)];
-    let currency: Currency = "EUR".parse().expect("it is a currency code");
     if old.currencies.iter().all(|it| it.currency != currency) && world.random.random() {
-        let rules = CurrencyRules { currency, ..old.currencies[0] };
         changes.push(world.keys.add_currency(rules, TestNetwork::ISSUER));
     }
     changes

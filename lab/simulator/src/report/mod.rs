@@ -26,6 +26,8 @@ pub struct Run {
     pub violations: Vec<Violation>,
     /// The longest wait for a new receipt while the network was stable.
     pub longest_gap: Duration,
+    /// The same with next to no receipts, during the load and after its warm-up.
+    pub longest_stall: Duration,
     /// When the load began.
     pub origin: Timestamp,
     /// The virtual time from then to the end of the checks.

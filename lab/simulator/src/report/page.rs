@@ -85,8 +85,8 @@ impl Page<'_> {
         row(out, "leaders", tenures)
     }
 
-    fn service(&self) -> [String; 4] {
-        let Self(Run { service, .. }, scenario) = self;
+    fn service(&self) -> [String; 5] {
+        let Self(Run { service, longest_stall, .. }, scenario) = self;
         let waits = |name: &str, waits: &Spread| match waits.if_any() {
             Some(it) => format!("{name} after {:.0}/{:.0} ms", it.quantile(0.5), it.quantile(0.99)),
             None => format!("none {name}"),
@@ -97,6 +97,7 @@ impl Page<'_> {
             waits("refused", &service.refusal_ms),
             format!("{} expired", service.expired * u64::from(scenario.weight)),
             format!("{worst} acked in the worst second"),
+            format!("a stall of {} ms", longest_stall.as_millis()),
         ]
     }
 

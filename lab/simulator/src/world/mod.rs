@@ -204,6 +204,8 @@ impl<'a> World<'a> {
             seed: scenario.seed,
             violations,
             longest_gap: if is_all_promised { progress.longest_gap().0 } else { Duration::ZERO },
+            longest_stall: progress
+                .longest_stall(scenario.workload.warm_s()..scenario.workload.seconds),
             origin,
             duration: self.around.now().since(origin),
             last_ready_at: meter.last_ready_at,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_ordering::{Action, Message, Ordering, Outcome, Unsigned, VotingRecord};
 use tidewater_protocol::{BatchHeader, Commit, Signature, Timestamp, ValidatorIndex, Verified};
 
-use super::{Letter, Network, ms};
+use super::{Letter, Network, Node, ms};
 
 const SYNC: Duration = ms(1);
 const SIGNATURE_CHECK: Duration = Duration::from_micros(500);
@@ -27,7 +27,10 @@ impl Network {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), (index, life, event)) = next.remove_entry();
             self.now = at;
-            if life == self.node(index).life {
+            let Node { life: present, stalled_until, .. } = *self.node(index);
+            if life == present && at < stalled_until {
+                self.schedule(stalled_until.since(at), index, event);
+            } else if life == present {
                 self.deliver(index, event);
             }
         }
@@ -120,7 +123,10 @@ impl Network {
                 let key = self.keys.signer(ValidatorIndex(index));
                 let signature =
                     unsigned.message(&self.keys.committee).map(|it| key.sign_message(&it));
-                self.schedule(Duration::ZERO, index, Event::Signed(unsigned, signature));
+                let (now, node) = (self.now, self.node_mut(index));
+                node.signed_at = node.signed_at.max(now + node.signer_distance);
+                let delay = node.signed_at.since(now);
+                self.schedule(delay, index, Event::Signed(unsigned, signature));
             }
             Action::Commit(commit) => self.record_commit(index, commit),
             Action::Forked(height) => panic!("P1: the log has forked at or below {height}"),

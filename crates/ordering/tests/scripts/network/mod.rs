@@ -56,11 +56,17 @@ pub struct Node {
     pub slowness: Duration,
     /// Added to the time of every sync alone.
     pub disk_slowness: Duration,
+    /// The round trip to its signer.
+    pub signer_distance: Duration,
+    /// It does nothing until then.
+    pub stalled_until: Timestamp,
     /// How far its clock is behind. Set it only while the validator is stopped.
     pub clock_lag: Duration,
     author: Author,
     life: u32,
     tick_at: Option<Timestamp>,
+    /// When its signer's last answer comes. They keep their order.
+    signed_at: Timestamp,
     votes: BTreeMap<Rank, Vote>,
 }
 

@@ -18,10 +18,13 @@ const P99_S: f64 = 1.5;
 /// The most that 31 such hosts carry when nothing else fails. See `journal/starved-hosts.md`.
 const CAPACITY_PER_S: f64 = 290_000.0;
 
-fn with_file(scenario: Scenario, file: &str) -> Scenario {
+pub fn with_file(scenario: Scenario, file: &str) -> Scenario {
     let faults = FaultPlan::parse_for(file, scenario.validators);
-    let mut scenario =
-        scenario.starved().with_faults_as_they_fall(faults.expect("it suits four or more"));
+    as_among_100(scenario, faults.expect("it suits four or more"))
+}
+
+pub fn as_among_100(scenario: Scenario, faults: FaultPlan) -> Scenario {
+    let mut scenario = scenario.starved().with_faults_as_they_fall(faults);
     scenario.parameters.batch_interval_ms = INTERVAL_MS;
     scenario.parameters.block_interval_ms = INTERVAL_MS;
     scenario
@@ -32,6 +35,7 @@ macro_rules! target {
         include_str!(concat!("../../../../../faults/targets/", $name, ".toml"))
     };
 }
+pub(super) use target;
 
 pub fn third_down(scenario: Scenario) -> Scenario {
     with_file(scenario, target!("third-down"))
