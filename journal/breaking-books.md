@@ -74,7 +74,7 @@ The pattern is that each fault lies where a program does without a claim, or kee
 - **A fee under a rejected or cancelled key makes the key "applied".** That is the design's rule. But a look-up shows no amount, so a bank may take the fee for its payment. 5a038357 said "conflict".
 - **The gateway can reject a copy without a UETR while the form with one is in flight, and then pay that.** It counts as a new UETR. 5a038357 paid it too if it came after the rejection, but held the copy back until then.
 - **Gateways that list each other's wallets as addresses can both pay in a race.** The docs say so, and nothing refuses it.
-- **After a loss, a twin carries a rejection only into the group wallet's book.** `send` from the paying wallet, with another folder, then paid it.
+- **After a loss, a twin carries a rejection only into the group wallet's book.** `send` from the paying wallet, with another folder, then paid it. This and the next [are mended](bugs/books-14-what-the-attack-left-open.md).
 - **A connector notices a loss only at its next catch-up.** One that was paused and cut off from its database paid a rejected key in 2 of 2 runs in which the whole loss took about 3 s. With 11 s more it held.
 - **Each SDK has its own copy,** so by the code a horizon treats a folder that only another SDK has used as empty. It used to have every order.
 - **An old connector's feed stops at the first new transfer, and its `/v1/status` stays 200.** It missed nothing after its upgrade.

@@ -4,10 +4,12 @@
 
 ## books-14: a rejection that a loss has undone
 
-It has two causes, both seen on real processes.
+**Mended.** It had two causes, both seen on real processes.
 
-- The table `told` names only the group wallet. So a twin's note goes into that book, and not into the payer's, which is all that `send` searches. **To try:** store the paying wallet too, and carry the key into both books.
-- A copy learns of a loss from its new epoch, but payments can land before that. One that was paused and cut off from its database paid in 2 of 2 runs in which the loss took about 3 s. **To try:** let the ledger refuse every head from before a loss, or take no payment until the loss's epoch has ended.
+- The table `told` named only the group wallet. So a twin's note went into that book, and not into the payer's, which is all that `send` searches. The table now has a row for each wallet that claimed the key.
+- A copy learns of a loss from its new epoch, but payments could land before that, and a head from before the loss was valid after it. [A claim now holds for one epoch](../claims-and-losses.md), and the loss's epoch takes none.
+
+**Tests.** `a_twin_carries_it_into_the_paying_wallets_book_too`, `a_paused_twin_without_its_database_pays_nothing_that_a_loss_has_freed`, and those whose names begin with `b8_`.
 
 ## books-15 and books-16: the gateway
 

@@ -32,7 +32,10 @@ class BookClients:
         path, name = f"/v1/wallets/{address(wallet)}/book", {"wallet": address(wallet)}
         told = await self.clients.get("book", node, f"{path}?signed=true", **name)
         if told and node not in self.clients.liars:
-            self.heads[wallet] = bytes.fromhex(told["head"])
+            listed = await self.clients.network.call(node, "/v1/handovers")
+            handovers = listed["body"]["handovers"] if listed["status"] == 200 else []
+            began = max((it["statement"]["last"]["timestamp"] for it in handovers), default=0)
+            self.heads[wallet] = formats.head_in_epoch(bytes.fromhex(told["head"]), began)
             if end := told["count"]:
                 query = f"{path}/entries?end={end}&height={told['height']}&limit=50"
                 fields = {"end": end, "height": told["height"]}

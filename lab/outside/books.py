@@ -1,4 +1,4 @@
-"""The rules B1 to B7 of docs/ledger.md. Those who wrote the ledger's rules wrote these too."""
+"""The rules B1 to B8 of docs/ledger.md. Those who wrote the ledger's rules wrote these too."""
 
 from bisect import bisect_left
 from dataclasses import dataclass, field
@@ -32,7 +32,7 @@ class Books:
     def __init__(self, state: State, network: bytes) -> None:
         self.state, self.network = state, network
         self.open: dict[bytes, Book] = {}
-        self.window_end = 0
+        self.window_end = self.epoch_began = 0
         self.have_claims_passed = False
 
     def cursor(self, account: tuple[bytes, str], debits: set[int], end: int) -> int:
@@ -84,7 +84,8 @@ class Books:
         for wallet in known - self.open.keys():
             self.open[wallet] = self.opening(wallet, position)
             self.extend_window()
-        for wallet, head, key in transfer.claims:
+        for wallet, named, key in transfer.claims:
+            head = formats.head_in_epoch(named, self.epoch_began)
             book = self.open.get(wallet) or self.opening(wallet, position)
             is_present = head == book.heads[-1] and book.last_height < state.height
             if not is_present and book.replaced_heads.get(head, -1) < state.now:

@@ -244,6 +244,10 @@ def first_head(network: bytes, wallet: bytes) -> bytes:
     return sha256(text("tidewater book") + network + wallet)[:20]
 
 
+def head_in_epoch(head: bytes, began: int) -> bytes:
+    return (int.from_bytes(head, "little") ^ began).to_bytes(20, "little")
+
+
 def next_head(head: bytes, entry: bytes) -> bytes:
     return sha256(head + entry)[:20]
 

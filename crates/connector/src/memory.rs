@@ -1,10 +1,8 @@
 //! What a connector's database adds to the books: an earlier release's answers, and [each final no](crate::told).
 //!
-//! Payments wait for it only at the start and in a new epoch, which is how an accepted loss shows.
+//! Payments wait for it only at the start and in a new epoch, which is how an accepted loss shows (B8).
 
-use std::sync::Arc;
-
-use tidewater_protocol::Committee;
+use tidewater_protocol::Timestamp;
 use tokio::sync::{Notify, watch};
 
 use crate::grouped::Grouped;
@@ -20,8 +18,8 @@ pub(crate) struct Memory {
 
 #[derive(Default)]
 struct State {
-    /// That of the epoch in which the last complete reading began.
-    read_in: Option<Arc<Committee>>,
+    /// The [epoch](Payer::epoch) in which the last complete reading began.
+    read_in: Option<Timestamp>,
     /// Why the last attempt failed, if it did.
     failure: Option<String>,
 }
@@ -42,7 +40,7 @@ impl Memory {
     pub async fn keep_reading(&self, payer: &Payer) {
         let (mut is_carried, mut handed) = (false, Handed::default());
         loop {
-            let committee = payer.client.network().committee();
+            let epoch = payer.epoch();
             let reading = async {
                 if !is_carried {
                     payer.carry_over(&self.store).await?;
@@ -52,7 +50,7 @@ impl Memory {
             };
             match reading.await {
                 Ok(()) => {
-                    self.state.send_replace(State { read_in: Some(committee), failure: None });
+                    self.state.send_replace(State { read_in: Some(epoch), failure: None });
                     _ = tokio::time::timeout(RETRY_DELAY, self.is_wanted.notified()).await;
                 }
                 Err(error) => {
@@ -64,25 +62,22 @@ impl Memory {
         }
     }
 
-    /// Waits until it has been read in the newest known epoch.
-    pub async fn await_reading(&self, payer: &Payer) -> Result<(), Failure> {
-        let is_read = |state: &State| {
-            let present = payer.client.network().committee();
-            let is_present =
-                |it: &Arc<_>| Arc::ptr_eq(it, &present) || Committee::root(it) == present.root();
-            state.read_in.as_ref().is_some_and(is_present)
+    /// Waits until it has been read in the newest known epoch, and gives that.
+    pub async fn await_reading(&self, payer: &Payer) -> Result<Timestamp, Failure> {
+        let ending = |state: &State| match state.read_in.filter(|&it| it == payer.epoch()) {
+            Some(epoch) => Some(Ok(epoch)),
+            None => state.failure.clone().map(|it| Err(Failure::CarryOver(it))),
         };
-        if is_read(&self.state.borrow()) {
-            return Ok(());
+        if let Some(Ok(epoch)) = ending(&self.state.borrow()) {
+            return Ok(epoch);
         }
         self.is_wanted.notify_one();
         let mut states = self.state.subscribe();
-        let state = states.wait_for(|it| is_read(it) || it.failure.is_some()).await;
-        let state = state.expect("the sender is here");
-        state
-            .failure
-            .clone()
-            .filter(|_| !is_read(&state))
-            .map_or(Ok(()), |it| Err(Failure::CarryOver(it)))
+        loop {
+            if let Some(ending) = ending(&states.borrow_and_update()) {
+                return ending;
+            }
+            states.changed().await.expect("the sender is here");
+        }
     }
 }

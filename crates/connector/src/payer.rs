@@ -1,16 +1,17 @@
 //! Pays many orders at once through one outbox, which decides that a key is paid once. The API and
 //! `pay-file` both use it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_client::{
     Client, Outbox, OutboxAnswer, OutboxError, Scope, SignError, Signer, Used, hold_life,
 };
-use tidewater_protocol::{Action, Order, Reference, Signatory, Transfer, WalletId};
+use tidewater_protocol::{Action, Order, Reference, Signatory, Timestamp, Transfer, WalletId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::keys::Keys;
@@ -84,6 +85,9 @@ pub enum Failure {
     /// The books may lack an answer that the database has.
     #[error("cannot carry over the database's answers: {0}")]
     CarryOver(String),
+    /// An epoch has begun since the database was read, perhaps after a loss. The order is begun anew.
+    #[error("a new epoch has begun")]
+    NewEpoch,
 }
 
 impl Payer {
@@ -146,20 +150,30 @@ impl Payer {
         Ok(payer)
     }
 
-    /// All that must come before this wallet's keys are searched.
-    async fn prepare(&self, wallet: WalletId) -> Result<(), Failure> {
-        let Some(memory) = &self.memory else { return Ok(()) };
+    /// All that must come before this wallet's keys are searched. It says for which epoch that holds,
+    /// unless it does for all.
+    async fn prepare(&self, wallet: WalletId) -> Result<Option<Timestamp>, Failure> {
+        let Some(memory) = &self.memory else { return Ok(None) };
         // This shows a new epoch. If it fails, the search says why, or outlasts an outage.
         _ = self.outbox.ready(&[self.keeper_of(wallet)]).await;
-        memory.await_reading(self).await
+        memory.await_reading(self).await.map(Some)
     }
 
-    /// It comes before the caller hears of it.
+    /// When the newest known epoch began.
+    pub(crate) fn epoch(&self) -> Timestamp {
+        self.client.network().committee().root_timestamp()
+    }
+
+    /// It comes before the caller hears of it. After a loss, each book that had the key must get it again.
     async fn keep(&self, wallet: WalletId, key: Reference, used: &Used) -> Result<(), Failure> {
-        match self.memory.as_ref().filter(|_| used.is_final_no()) {
-            Some(memory) => memory.add((self.keeper_of(wallet), key, used.id())).await,
-            None => Ok(()),
+        let Some(memory) = self.memory.as_ref().filter(|_| used.is_final_no()) else {
+            return Ok(());
+        };
+        let mut books = BTreeSet::from([self.keeper_of(wallet)]);
+        if let Used::Settled(sent, _) = used {
+            books.extend(sent.claims().filter(|it| it.1.key == key).map(|it| it.0));
         }
+        try_join_all(books.into_iter().map(|it| memory.add((it, key, used.id())))).await.map(drop)
     }
 
     /// The wallet whose book must hold every key of this one.
@@ -279,9 +293,9 @@ impl Payer {
         instruction @ Instruction { wallet, reference, .. }: Instruction,
         life: Option<Duration>,
         began: Instant,
-        unsigned: Vec<OwnedSemaphorePermit>,
+        mut unsigned: Vec<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
-        self.prepare(wallet).await?;
+        let mut epoch = self.prepare(wallet).await?;
         let mut searched = self.others.holders(wallet, reference, began).await?;
         if !searched.is_empty() && self.paid_in_group(reference).await?.is_some() {
             searched.clear();
@@ -304,7 +318,13 @@ impl Payer {
         }
         let group =
             self.group.as_ref().map(|it| Signatory { wallet: it.0, key: it.1.quickest().id() });
-        self.pay(wallet, &order, &Scope { searched, group }, unsigned).await
+        let scope = Scope { searched, group };
+        loop {
+            match self.pay(wallet, &order, &scope, epoch, std::mem::take(&mut unsigned)).await {
+                Err(Failure::NewEpoch) => epoch = self.prepare(wallet).await?,
+                ending => return ending,
+            }
+        }
     }
 
     /// What was paid under the group wallet stays its key's answer, whatever a wallet has paid outside.
@@ -322,18 +342,25 @@ impl Payer {
         validity.and_then(|()| order.unsigned()).err().map(|it| it.to_string())
     }
 
+    /// It signs no head from after the `epoch` for which the search was prepared.
     async fn pay(
         &self,
         wallet: WalletId,
         order: &Order,
         scope: &Scope,
+        epoch: Option<Timestamp>,
         unsigned: Vec<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
         let (signing, unsigned) = (self.signing(wallet), Mutex::new(unsigned));
+        let network = self.client.network().clone();
         let sign = move |transfer: &Transfer| {
             let places = std::mem::take(&mut *unsigned.lock().expect("nothing panics with it"));
             let (signing, mut transfer) = (signing.clone(), transfer.clone());
+            let is_outdated = epoch.is_some_and(|it| it != network.committee().root_timestamp());
             let signed = async move {
+                if is_outdated {
+                    return Err(Failure::NewEpoch);
+                }
                 for keys in signing {
                     transfer = keys.cosign(transfer).await?;
                 }
@@ -367,7 +394,9 @@ impl Payer {
     ) -> Payment {
         let (text, action, memo) = (Vec::new(), Action::Note, memo.into());
         let order = self.order(Instruction { wallet, reference, text, action, memo }).await;
-        self.pay(wallet, &order, &Scope::default(), Vec::new()).await.unwrap_or_else(Payment::from)
+        self.pay(wallet, &order, &Scope::default(), None, Vec::new())
+            .await
+            .unwrap_or_else(Payment::from)
     }
 
     /// What has used up the key, whichever outbox has done that. It sends nothing.
@@ -376,8 +405,13 @@ impl Payer {
         wallet: WalletId,
         reference: Reference,
     ) -> Result<Option<Payment>, Failure> {
-        self.prepare(wallet).await?;
-        Ok(self.used(wallet, reference).await?.as_ref().map(Payment::found))
+        loop {
+            let epoch = self.prepare(wallet).await?;
+            let used = self.used(wallet, reference).await?;
+            if used.is_some() || epoch.is_none_or(|it| it == self.epoch()) {
+                return Ok(used.as_ref().map(Payment::found));
+            }
+        }
     }
 
     async fn used(&self, wallet: WalletId, reference: Reference) -> Result<Option<Used>, Failure> {

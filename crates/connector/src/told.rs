@@ -13,7 +13,7 @@ use crate::database::{InTime, for_rows};
 use crate::payer::MAX_SOUGHT;
 use crate::{CarryError, Payer, Store};
 
-/// The wallet whose book must have the key, the key, and the transfer that has used it up.
+/// A wallet whose book must have the key, the key, and the transfer that has used it up.
 pub(crate) type Told = (WalletId, Reference, TransferId);
 
 /// How far a copy has handed them over.
@@ -41,14 +41,16 @@ impl Payer {
                 rows.remove(0);
             }
             let Some(&last) = rows.last() else { break };
-            let mut answers = BTreeMap::<_, Vec<_>>::new();
+            let mut answers = BTreeMap::<_, BTreeMap<_, _>>::new();
             for (_, (wallet, key, id)) in rows {
-                if self.signs_for(wallet) {
-                    answers.entry(self.keeper_of(wallet)).or_default().push((key, id));
+                for book in [wallet, self.keeper_of(wallet)] {
+                    if self.signs_for(wallet) {
+                        answers.entry(book).or_default().insert(key, id);
+                    }
                 }
             }
             for (wallet, answers) in answers {
-                self.outbox.carry(wallet, answers).await?;
+                self.outbox.carry(wallet, Vec::from_iter(answers)).await?;
                 handed.wallets.insert(wallet);
             }
             handed.last = Some(last);

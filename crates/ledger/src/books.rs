@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
-use tidewater_protocol::{BookEntry, Head, Position, Reference, Rejection};
+use tidewater_protocol::{BookEntry, Head, Position, Reference, Rejection, Timestamp};
 
 use crate::prefetch::prefetch;
 use crate::table::{self, RowNumber, Table};
@@ -170,6 +170,7 @@ impl Books {
     pub fn warm<'a>(
         &self,
         keys: impl Iterator<Item = (WalletHash, Reference, Option<&'a Head>)> + Clone,
+        began: Timestamp,
     ) {
         if self.table.len() == 0 {
             return;
@@ -182,7 +183,7 @@ impl Books {
                 prefetch(&book.wallet);
                 prefetch(&book.addition);
                 self.window.warm(&Row::key(number, key));
-                head.into_iter().for_each(|head| self.window.warm(&Row::head(number, head)));
+                head.inspect(|it| self.window.warm(&Row::head(number, &it.in_epoch(began))));
             }
         }
     }

@@ -133,8 +133,8 @@ impl Ledger {
         let mut ids = Vec::with_capacity(instructions.len());
         ids.extend(instructions.iter().filter(|it| it.is_live_at(timestamp)).map(|it| &it.id));
         let are_new = self.seen.claim_all(&ids, undo_log.next_position());
-        let (mut claims, mut ahead) =
-            (ids.into_iter().zip(are_new).peekable(), LookAhead::new(instructions));
+        let mut claims = ids.into_iter().zip(are_new).peekable();
+        let mut ahead = LookAhead::new(instructions, self.governance.root_timestamp());
         let apply = |(index, instruction): (usize, &Instruction)| {
             let guesses = ahead.guesses(index, &self.accounts, &self.controls, &self.books);
             match claims.next_if(|&(id, _)| std::ptr::eq(id, &instruction.id)) {

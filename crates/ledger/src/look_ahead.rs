@@ -6,6 +6,8 @@
 
 use tidewater_protocol::{Transfer, TransferId};
 
+use tidewater_protocol::Timestamp;
+
 use crate::accounts::{Accounts, Guess};
 use crate::books::Books;
 use crate::controls::Controls;
@@ -20,11 +22,12 @@ pub(crate) struct LookAhead<'a> {
     guesses: Vec<Guess>,
     /// How many of those have been handed out.
     taken: usize,
+    epoch_began: Timestamp,
 }
 
 impl<'a> LookAhead<'a> {
-    pub fn new(instructions: &'a [Instruction]) -> Self {
-        Self { instructions, guesses: Vec::new(), taken: 0 }
+    pub fn new(instructions: &'a [Instruction], epoch_began: Timestamp) -> Self {
+        Self { instructions, epoch_began, guesses: Vec::new(), taken: 0 }
     }
 
     /// A guess for each party of the instruction with this `index`. Ask for each in turn.
@@ -39,7 +42,7 @@ impl<'a> LookAhead<'a> {
         if index.is_multiple_of(Ledger::WARMED_AT_ONCE) {
             let end = self.instructions.len().min(index + Ledger::WARMED_AT_ONCE);
             let group = &self.instructions[index..end];
-            books.warm(group.iter().flat_map(Instruction::book_keys));
+            books.warm(group.iter().flat_map(Instruction::book_keys), self.epoch_began);
             (self.guesses, self.taken) = (guess(group, accounts, controls), 0);
         }
         let start = self.taken;

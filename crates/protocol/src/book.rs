@@ -1,4 +1,4 @@
-//! A wallet's book: the hash-chained list of the idempotency keys that it has used (B1 to B7).
+//! A wallet's book: the hash-chained list of the idempotency keys that it has used (B1 to B8).
 //!
 //! Validators keep only its head in memory. A client searches a copy, and signs the head of what it
 //! searched. Which entries a transfer makes follows from its bytes and its outcome alone, so a client
@@ -45,6 +45,13 @@ impl Head {
     /// That of the book with these further entries, oldest first.
     pub fn after<'a>(self, entries: impl IntoIterator<Item = &'a BookEntry>) -> Self {
         entries.into_iter().fold(self, Self::next)
+    }
+
+    /// How a claim names it in the epoch that `began` then, and the other way round (B8). The first began at 0.
+    #[inline]
+    pub fn in_epoch(mut self, began: Timestamp) -> Self {
+        self.0.iter_mut().zip(began.0.to_le_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        self
     }
 
     fn of(bytes: &[u8]) -> Self {
@@ -107,7 +114,7 @@ impl BookEntry {
 pub struct BookClaim {
     /// Its place among the order's signers, from 0.
     pub signer: u8,
-    /// The head of the copy that was searched.
+    /// The head of the copy that was searched, [in the epoch](Head::in_epoch) in which that was read.
     pub head: Head,
     /// What was not found there.
     pub key: Reference,

@@ -314,6 +314,8 @@ pub struct Restored {
     pub handover_hashes: Vec<Digest>,
     /// The peers that must all show what they hold, if it has accepted a loss in this epoch (S11).
     pub roll_call: SignerSet,
+    /// Whether it has.
+    pub has_accepted_loss: bool,
     /// The height up to which the ledger has executed.
     pub executed_height: Height,
     /// The timestamp of the block at that height.

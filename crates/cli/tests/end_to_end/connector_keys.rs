@@ -418,6 +418,44 @@ fn so_does_one_that_only_another_copy_of_the_database_has_told() {
 }
 
 #[test]
+fn a_twin_carries_it_into_the_paying_wallets_book_too() {
+    let folder = Folder::new();
+    let (localnet, go_back) = crate::feed::network_that_can_go_back(&folder);
+    let copy = |it| Connector::start(&folder, &format!("--key {ALICE} {GROUP} --outbox {it}"));
+    let [new] = &empty_wallets(&folder);
+    let body = json!({ "to": folder.wallet(new).id(), "amount": "0.01", "currency": "USD" });
+    assert_eq!(copy("lost").order("payments", "R", body.clone()).1["status"], "rejected");
+    let _localnet = go_back(localnet);
+    crate::feed::pay(&folder, new, "5");
+    assert_eq!(copy("new").order("payments", "R", body).0, 409);
+    let send = format!("send --from {ALICE} --to {new} --amount 0.01 --reference R --outbox own");
+    folder.run(&send).assert_fails_with("accepted a loss");
+}
+
+#[test]
+fn a_paused_twin_without_its_database_pays_nothing_that_a_loss_has_freed() {
+    let (folder, postgres) = (Folder::new(), crate::postgres::Postgres::start());
+    let (localnet, lose_all) = crate::feed::network_that_can_accept_a_loss(&folder);
+    let [teller, paused] = ["teller", "paused"].map(|outbox| {
+        let options = format!("--key {ALICE} --database {} --outbox {outbox}", postgres.url);
+        Connector::start(&folder, &options)
+    });
+    let [new] = &empty_wallets(&folder);
+    let body = json!({ "to": folder.wallet(new).id(), "amount": "0.01", "currency": "USD" });
+    assert_eq!(paused.call("payments?reference=R", None).0, 404);
+    signal("STOP", paused.process.0.id().into());
+    assert_eq!(teller.order("payments", "R", body.clone()).1["status"], "rejected");
+    drop(teller);
+    postgres.ask("ALTER TABLE told RENAME TO away");
+    let _localnet = lose_all(localnet);
+    folder.run(&format!("--json send --from {BOB} --to {new} --amount 5")).json(0);
+    signal("CONT", paused.process.0.id().into());
+    assert_eq!(paused.order("payments", "R", body.clone()).0, 503);
+    postgres.ask("ALTER TABLE away RENAME TO told");
+    eventually("it has read the table", || paused.order("payments", "R", body.clone()).0 == 409);
+}
+
+#[test]
 fn a_group_goes_on_after_a_loss() {
     let folder = Folder::new();
     let (localnet, go_back) = crate::feed::network_that_can_go_back(&folder);

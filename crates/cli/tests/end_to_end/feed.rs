@@ -121,6 +121,26 @@ pub fn network_that_can_go_back(folder: &Folder) -> (Localnet, impl Fn(Localnet)
     })
 }
 
+/// The same, but its member accepts that loss, which ends the epoch.
+pub fn network_that_can_accept_a_loss(
+    folder: &Folder,
+) -> (Localnet, impl Fn(Localnet) -> Localnet) {
+    drop(folder.localnet(1));
+    shell(folder, "cp -a localnet/validator-0 image");
+    (folder.localnet(1), |localnet| {
+        drop(localnet);
+        shell(folder, "rm -r localnet/validator-0; cp -a image localnet/validator-0");
+        folder.run("--json signer give-up-mark --dir localnet/signer-0").json(0);
+        let hash = folder.run("--json genesis check localnet/genesis.json").json(0)["hash"].take();
+        let options = format!(
+            "--config localnet/validator-0/node.toml --newest-handover {}",
+            hash.as_str().unwrap()
+        );
+        folder.run(&format!("--json accept-loss {options}")).json(0);
+        folder.localnet(1)
+    })
+}
+
 /// What it says as it fails to start. One that starts is ended.
 pub fn refusal(folder: &Folder, options: &str, variables: &[(&str, &str)]) -> String {
     let mut command =

@@ -4,7 +4,7 @@
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use tidewater_protocol::{BookEntry, BookStatus, Digest, Position, Timestamp, WalletId, codec};
+use tidewater_protocol::{BookEntry, BookStatus, Head, Position, Timestamp, WalletId};
 
 use super::copy::{Copy, Shelf};
 use super::index::{Index, Merge};
@@ -22,8 +22,8 @@ pub(super) struct Keeper {
     copy: Copy,
     /// Whether the folder may have a better one: at first, and when another process has replaced this one.
     must_load: bool,
-    /// The epoch of the last catch-up. Its name tells it from one that an accepted loss has undone.
-    epoch: Option<Digest>,
+    /// When the epoch of the last catch-up began. That tells it from one that an accepted loss has undone.
+    epoch: Option<Timestamp>,
     /// It changes whenever the log may have lost entries that it had.
     lineage: u64,
     slow_merge: Option<Merge>,
@@ -40,15 +40,15 @@ impl Keeper {
         (self.copy, self.must_load) = (Copy::empty(self.shelf.first_head), false);
     }
 
-    /// A copy at a head that is at or after every receipt that anybody held, and its lineage.
-    pub async fn catch_up(&mut self) -> Result<(Copy, u64), ReadError> {
+    /// A copy at a head that is at or after every receipt that anybody held, that head as a claim
+    /// names it, and its lineage.
+    pub async fn catch_up(&mut self) -> Result<(Copy, Head, u64), ReadError> {
         loop {
-            let (epoch, status) =
-                (self.epoch_name(), self.client.confirmed_book(self.wallet).await?);
+            let (epoch, status) = self.client.confirmed_book(self.wallet).await?;
             if self.must_load {
                 self.load(&status).await;
             }
-            let is_doubted = self.epoch != Some(epoch) || epoch != self.epoch_name();
+            let is_doubted = self.epoch != Some(epoch);
             match self.advance(self.copy.clone(), &status, is_doubted).await {
                 Ok(copy) => {
                     let (old, is_first) =
@@ -58,7 +58,7 @@ impl Keeper {
                     if old.reach != self.copy.reach || (is_first && old.reach.count == 0) {
                         self.save().await;
                     }
-                    return Ok((self.copy.clone(), self.lineage));
+                    return Ok((self.copy.clone(), status.head.in_epoch(epoch), self.lineage));
                 }
                 Err(Fault::Read(error)) => return Err(error),
                 Err(Fault::Damage(error)) => {
@@ -203,10 +203,6 @@ impl Keeper {
     /// Wrong clocks can leave the ledger's time far ahead, and yesterday's payments must not age by that.
     fn oldest_needed(&self, status: &BookStatus) -> Timestamp {
         oldest_needed(self.horizon, status.timestamp)
-    }
-
-    fn epoch_name(&self) -> Digest {
-        Digest::sha256(&codec::encode(&self.client.network().committee().root()))
     }
 }
 

@@ -35,7 +35,7 @@ const RENEWAL_AGE: Duration = Duration::from_secs(4);
 pub enum Search {
     /// The key's first paid entry, or else its first.
     Used(BookEntry),
-    /// No entry up to this head has the key.
+    /// No entry up to this head has the key. It is ready for a claim in the present epoch.
     Free(Head),
 }
 
@@ -53,6 +53,8 @@ struct Shared {
 
 pub(crate) struct Snapshot {
     copy: Copy,
+    /// Its head, as a claim names it in the epoch in which it was read.
+    head: Head,
     /// When its head was asked for.
     pub began: Instant,
     /// It changes whenever the log may have lost entries that it had.
@@ -103,7 +105,7 @@ impl Book {
             let snapshot = self.snapshot(moment).await?;
             match snapshot.copy.get(key) {
                 Ok(Some(entry)) => return Ok(Search::Used(entry)),
-                Ok(None) => return Ok(Search::Free(snapshot.copy.reach.head)),
+                Ok(None) => return Ok(Search::Free(snapshot.head)),
                 Err(error) => {
                     tracing::warn!(%error, "reading a damaged copy of a book again");
                     snapshot.is_damaged.store(true, Relaxed);
@@ -189,8 +191,8 @@ impl Book {
         let began = Instant::now();
         let caught_up = keeper.catch_up().await;
         *failure = caught_up.as_ref().err().map(|error| (Instant::now(), error.clone()));
-        let (copy, lineage) = caught_up?;
-        let snapshot = Arc::new(Snapshot { copy, began, lineage, is_damaged: false.into() });
+        let (copy, head, lineage) = caught_up?;
+        let snapshot = Arc::new(Snapshot { copy, head, began, lineage, is_damaged: false.into() });
         Ok(self.0.latest.write().insert(snapshot).clone())
     }
 }

@@ -54,18 +54,21 @@ impl BookCursor {
 }
 
 impl Client {
-    /// The head of a wallet's book. As recent as a confirmed balance.
-    pub(crate) async fn confirmed_book(&self, wallet: WalletId) -> Result<BookStatus, ReadError> {
+    /// The head of a wallet's book, and when the epoch of its signers began. As recent as a confirmed balance.
+    pub(crate) async fn confirmed_book(
+        &self,
+        wallet: WalletId,
+    ) -> Result<(Timestamp, BookStatus), ReadError> {
         let read = |roster: Arc<Roster>| async move {
             let height = Some(self.present_height(&roster, self.any_currency()?).await?);
             let query = BookQuery { wallet, height, signed: true };
             let proof = confirm(&roster, |validator| async move {
                 with_retries(|| validator.book(query)).await.map(|it| (it.status, it.share))
             });
-            proof.await
+            Ok((roster.committee.root_timestamp(), proof.await?.into_inner().statement))
         };
-        let status = self.in_newest_epoch(read).await?.into_inner().statement;
-        check_age(status.timestamp).map(|()| status)
+        let (began, status) = self.in_newest_epoch(read).await?;
+        check_age(status.timestamp).map(|()| (began, status))
     }
 
     /// Whether the log of this status has that block.

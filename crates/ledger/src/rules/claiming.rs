@@ -1,4 +1,4 @@
-//! Claims in books: when they pass, and what is entered (B3, B4, B6).
+//! Claims in books: when they pass, and what is entered (B3, B4, B6, B8).
 
 use smallvec::SmallVec;
 use tidewater_protocol::{BookClaim, Head, Leg, Reference, Rejection, Signatory, WalletId};
@@ -73,9 +73,11 @@ impl Entry<'_> {
 
     #[inline]
     fn check_claim(&self, claim: &Claim, book: Option<BookNumber>) -> Result<(), Rejection> {
+        // B8: a loss ends an epoch, and gives a book a head again that it had before the lost entries.
+        let head = claim.head.in_epoch(self.governance.root_timestamp());
         match book {
-            Some(book) => self.books.check(book, &claim.head, claim.key, self.undo_log)?,
-            None if claim.head == self.first_head(claim) => {}
+            Some(book) => self.books.check(book, &head, claim.key, self.undo_log)?,
+            None if head == self.first_head(claim) => {}
             None => return Err(Rejection::StaleBook),
         }
         // What a group key has claimed is among no debits of its own, so no opening entry has it.

@@ -54,6 +54,7 @@ impl Machines {
             signer: self.signer,
             handover_hashes,
             roll_call: seat.roll_call(),
+            has_accepted_loss: seat.loss.is_some(),
             ..restored
         };
         let link_key = Arc::new(seat.keys.declaring_key());

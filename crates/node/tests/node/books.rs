@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use tidewater_node::Hooks;
 use tidewater_protocol::{
-    BookEntry, BookStatus, Head, Height, Outcome, Pass, Position, Reference, Scope, Transfer,
-    TransferOrder, WalletKey,
+    BookEntry, BookStatus, Head, Height, Outcome, Pass, Position, Reference, Rejection, Scope,
+    Timestamp, Transfer, TransferOrder, WalletKey,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::{BookEntriesQuery, BookPage, LogRecord, Origin, RecordsQuery, proto};
@@ -35,7 +35,13 @@ fn claims(testnet: &Testnet, head: Head, count: usize) -> Vec<Transfer> {
 
 /// Gives the entries that the payments should have made.
 fn pay(testnet: &Testnet, count: usize) -> Vec<BookEntry> {
-    let (transfers, mut answers) = (claims(testnet, status(testnet, 0).head, count), Vec::new());
+    pay_in(testnet, Timestamp(0), count)
+}
+
+/// In the epoch that began then.
+fn pay_in(testnet: &Testnet, began: Timestamp, count: usize) -> Vec<BookEntry> {
+    let head = status(testnet, 0).head.in_epoch(began);
+    let (transfers, mut answers) = (claims(testnet, head, count), Vec::new());
     wait_until("they are paid", || {
         answers = testnet.submit(0, &transfers);
         answers.iter().all(Result::is_ok)
@@ -268,6 +274,31 @@ fn after_an_accepted_loss_a_book_has_only_what_is_left_of_the_log() {
     assert_eq!(book(&testnet, 0), paid);
     let of_lost = format!("book/entries?end={}&height={}", lost.count, lost.height);
     assert!(read(&testnet, 0, &of_lost)["reason"].is_string());
-    paid.extend(pay(&testnet, 60));
+    testnet.wait_for_handover(0, 1);
+    let handovers: Value = get(testnet.configs[0].api.listen, "/v1/handovers").1.parse().unwrap();
+    let began = handovers["handovers"][0]["statement"]["last"]["timestamp"].as_u64().unwrap();
+    paid.extend(pay_in(&testnet, Timestamp(began), 60));
     assert_eq!(book(&testnet, 0), paid);
+}
+
+#[test]
+fn b8_nothing_that_was_signed_before_a_loss_is_paid_after_it() {
+    let mut testnet = Testnet::write(4);
+    testnet.start_the_rest();
+    pay(&testnet, 1);
+    let transfers = claims(&testnet, status(&testnet, 0).head, 4);
+    (0..4).for_each(|index| testnet.stop(index));
+    // The first has forgotten nothing, and so takes such an order.
+    (1..4).for_each(|index| _ = accept(&testnet, index).unwrap());
+    testnet.start_the_rest();
+    std::thread::scope(|scope| {
+        for (index, transfer) in transfers.iter().enumerate() {
+            let testnet = &testnet;
+            scope.spawn(move || {
+                let outcome = || testnet.pay(index, transfer).map(|it| it.entry().outcome);
+                wait_until("it has a receipt", || outcome().is_ok());
+                assert_eq!(outcome().unwrap(), Outcome::rejected(Rejection::StaleBook));
+            });
+        }
+    });
 }

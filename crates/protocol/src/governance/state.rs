@@ -154,6 +154,11 @@ impl Governance {
         self.root.as_ref()
     }
 
+    /// The time of that block, or zero.
+    pub fn root_timestamp(&self) -> Timestamp {
+        self.root.as_ref().map_or(Timestamp(0), |it| it.timestamp)
+    }
+
     /// The handover that began the epoch, unless this is the first.
     pub fn handover(&self) -> Option<Handover> {
         let configuration = self.configuration.clone();

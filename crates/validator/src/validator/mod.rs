@@ -148,7 +148,10 @@ impl Validator {
     fn on_input(&mut self, now: Uptime, input: Input, actions: &mut Vec<Action>) {
         match input {
             Input::Submit { ticket, client, arrived_at, transfers } => {
-                let verdict = self.refusal(now).map_or(Ok(()), Err);
+                let is_barred =
+                    self.dissemination.bars(transfers.iter().map(|it| it.1.needs_books()));
+                let verdict = self.refusal(now).or(is_barred.then_some(Refusal::Behind));
+                let verdict = verdict.map_or(Ok(()), Err);
                 if verdict.is_ok() {
                     let out = &mut self.from_dissemination;
                     self.dissemination.submit(self.now, (client, arrived_at), transfers, out);

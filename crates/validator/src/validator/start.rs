@@ -141,6 +141,7 @@ fn for_dissemination(restored: &Restored) -> dissemination::Restored {
         executed: executed.collect(),
         executed_at: restored.executed_timestamp,
         capacity_bytes_per_s: restored.carryover.capacity_bytes_per_s,
+        has_accepted_loss: restored.has_accepted_loss,
     }
 }
 

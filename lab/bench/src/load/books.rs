@@ -63,7 +63,7 @@ impl Heads {
     }
 
     pub fn of(&self, wallet: u32) -> Head {
-        self.latest.lock()[&wallet]
+        self.latest.lock()[&wallet].in_epoch(self.client.network().committee().root_timestamp())
     }
 
     /// While no validator answers, the heads grow old, as a client's would.

@@ -102,8 +102,9 @@ impl Replay {
                 (!self.books.contains_key(&wallet)).then(|| self.as_it_would_open(wallet));
             let book = unopened.as_ref().unwrap_or_else(|| &self.books[&wallet]);
             let holds = |end: &Timestamp| now <= *end;
-            let is_present = book.head == claim.head && book.entered_at != Some(now);
-            let is_recent = book.former_heads.get(&claim.head).is_some_and(holds);
+            let head = claim.head.in_epoch(self.governance.root_timestamp());
+            let is_present = book.head == head && book.entered_at != Some(now);
+            let is_recent = book.former_heads.get(&head).is_some_and(holds);
             unless_any(0, [(!is_present && !is_recent, StaleBook)])?;
             let ends = [book.keys.get(&claim.key), self.group_claims.get(&(wallet, claim.key))];
             unless_any(0, [(ends.into_iter().flatten().any(holds), DuplicateReference)])?;

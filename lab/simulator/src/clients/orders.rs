@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidewater_protocol::{
-    Action, BookClaim, Currency, Head, Reference, Transfer, TransferOrder, ValidatorIndex,
+    Action, BookClaim, Currency, Head, Reference, Transfer, TransferOrder, ValidatorIndex, WalletId,
 };
 use tidewater_replica::Reader;
 use tidewater_scenario::{Claimed, OPENING_BALANCE, Payment, Workload};
@@ -52,6 +52,11 @@ pub fn has_books(reader: &Reader) -> bool {
     reader.epochs().newest().configuration().rules().books
 }
 
+pub fn head_to_claim(reader: &Reader, wallet: WalletId) -> Head {
+    let head = reader.book(wallet, None).expect("of the head").head;
+    head.in_epoch(reader.governance().root_timestamp())
+}
+
 pub struct Order {
     pub transfer: Transfer,
     pub client: ClientId,
@@ -97,7 +102,7 @@ impl Order {
         let client = ClientId(2 * u64::from(home.0) + u64::from(serial.is_multiple_of(10)));
         let claim = payment.claim.filter(|_| from == u64::from(payment.from)).and_then(|claim| {
             let reader = &hosts[HostId::first(home).index()].awake()?.reader;
-            let head = || reader.book(world.keys.wallet(from), None).expect("of the head").head;
+            let head = || head_to_claim(reader, world.keys.wallet(from));
             // Nobody has used a new reference, so there is nothing to search.
             let terms = || claimed.terms(payment.from, claim, || (order.reference, head()));
             has_books(reader).then(terms).map(|(key, head)| BookClaim { signer: 0, head, key })

@@ -13,7 +13,7 @@ use tidewater_replica::Reader;
 use tidewater_testkit::{Claimants, Outlook, Treasurers};
 use tidewater_validator::ClientId;
 
-use super::orders::{Order, has_books};
+use super::orders::{Order, has_books, head_to_claim};
 use crate::event::HostId;
 use crate::host::Host;
 use crate::surroundings::Surroundings;
@@ -111,7 +111,7 @@ impl WalletOwners {
 }
 
 fn add_claims(claimants: &mut Claimants, order: &mut tidewater_protocol::Order, reader: &Reader) {
-    let head = |wallet| reader.book(wallet, None).expect("of the head").head;
+    let head = |wallet| head_to_claim(reader, wallet);
     let settings = |wallet, currency| reader.settings(wallet, currency, None).expect("of the head");
     match has_books(reader) {
         true => claimants.rework(order, &head, &settings),

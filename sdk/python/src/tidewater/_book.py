@@ -12,7 +12,7 @@ from pathlib import Path
 
 from ._accounts import Accounts
 from ._book_cache import BookCache, Extent
-from ._book_entries import Entry, first_head, rank
+from ._book_entries import Entry, first_head, head_in_epoch, rank
 from ._book_reads import BookReads
 from ._forks import in_each_process
 from .errors import Unavailable
@@ -35,6 +35,8 @@ class Book:
         self._cache, self._is_loaded = BookCache(path), False
         in_each_process(self, Book._make_locks)
         self._extent, self._words = self._empty, dict[bytes, int]()
+        # The copy's head, as a claim names it.
+        self._claimable = b""
         # The monotonic time at which the head was asked for.
         self._read_at = -math.inf
         self._failed_at, self._failure = -math.inf, ""
@@ -52,7 +54,7 @@ class Book:
             with self._lock:
                 if self._read_at >= after:
                     word = self._words.get(key)
-                    return bytes.fromhex(self._extent.head) if word is None else Entry(key, word)
+                    return self._claimable if word is None else Entry(key, word)
             self.catch_up(after)
 
     def catch_up(self, after: float = -math.inf) -> None:
@@ -90,15 +92,17 @@ class Book:
     def _read(self) -> None:
         if not self._is_loaded:
             for stored, entries in self._cache.load():
-                self._add(stored, entries, -math.inf)
+                self._add(stored, entries, -math.inf, b"")
             self._is_loaded = True
-        began, status = time.monotonic(), self._accounts.book_status(self._wallet)
+        began, epochs, signers = time.monotonic(), self._accounts.roster.epochs, None
+        while signers is not epochs.newest:
+            signers, status = epochs.newest, self._accounts.book_status(self._wallet)
         if not (step := self._continues(status) and self._read_on(status)):
             self._begin_anew()
             if not (step := self._read_on(status)):
                 raise Unavailable("the book does not begin with its wallet's first head")
         (extent, entries), has_changed = step, step[0].head != self._extent.head
-        self._add(extent, entries, began)
+        self._add(extent, entries, began, head_in_epoch(status.head, signers.began_us))
         if has_changed:
             self._cache.save(extent, entries, map(Entry._make, self._words.items()))
 
@@ -148,10 +152,10 @@ class Book:
             return self.reads.debits_since(opening, since_us)
         return self.reads.debits_after(opening, status, self._extent.height if count else 0, count)
 
-    def _add(self, extent: Extent, entries: list[Entry], read_at: float) -> None:
+    def _add(self, extent: Extent, entries: list[Entry], read_at: float, claimable: bytes) -> None:
         with self._lock:
             for key, word in entries:
                 if (known := self._words.setdefault(key, word)) != word:
                     self._words[key] = min(known, word, key=rank)
-            self._extent, self._read_at = extent, read_at
+            self._extent, self._read_at, self._claimable = extent, read_at, claimable
             self._expected = {key: at for key, at in self._expected.items() if at > read_at}

@@ -84,6 +84,11 @@ def first_head(network: bytes, wallet: str) -> bytes:
     return sha256(text("tidewater book") + network + address_bytes(wallet)).digest()[:_HEAD_BYTES]
 
 
+def head_in_epoch(head: bytes, began_us: int) -> bytes:
+    """How a claim names a head that was read in the epoch that began then."""
+    return (int.from_bytes(head, "little") ^ began_us).to_bytes(_HEAD_BYTES, "little")
+
+
 def head_after(head: bytes, packed: bytes) -> bytes:
     for start in range(0, len(packed), _LAYOUT.size):
         head = sha256(head + packed[start : start + _LAYOUT.size]).digest()[:_HEAD_BYTES]

@@ -65,21 +65,22 @@ class Request:
     def search(self) -> None:
         self._search_books()
         # Only "paid" cannot have changed since the copy was read.
-        if self._fresh < self._began and self.wanted and not self.wanted[1].is_paid:
+        is_no = self._folders_answers or (self.wanted and not self.wanted[1].is_paid)
+        if self._fresh < self._began and is_no:
             self._fresh = self._began
             self._search_books()
 
     def _search_books(self) -> None:
         key, found, self._heads = self.order.reference, list[tuple[WalletKeys, Entry]](), {}
-        answers = [] if self.carries_over else [it.folders_answer(key) for it in self.payers]
-        self._folders_answers = list(filter(None, answers))
-        fresh = max(self._fresh, self._began) if self._folders_answers else self._fresh
         for payer in self.payers:
-            if isinstance(result := payer.book.search(key, fresh), Entry):
+            if isinstance(result := payer.book.search(key, self._fresh), Entry):
                 found.append((payer, result))
             else:
                 self._heads[payer.wallet] = result
         self.wanted = min(found, key=lambda it: rank(it[1].word), default=None)
+        # After the books, so that a head from after a loss is claimed for no key that it freed.
+        answers = [] if self.carries_over else [it.folders_answer(key) for it in self.payers]
+        self._folders_answers = list(filter(None, answers))
 
     def conclude(self, record: Record | None) -> None:
         """Ends the request, unless an order is to be signed. `record` is the `wanted` one."""

@@ -42,6 +42,7 @@ class WalletKeys:
     def folders_answer(self, key: bytes) -> Used | None:
         if (old := self._old.latest(key)) and (used := old.final_answer(self._client)):
             return used
+        self.told.read()
         id = self.told.ids.get(key)
         return look_up(self._client, id) if id else None
 

@@ -20,9 +20,11 @@ _REMEMBERED_KEYS = 2048
 class Committee:
     """One epoch's validators and rules, from genesis or from a handover that has been verified."""
 
-    def __init__(self, network: bytes, epoch: int, configuration: Json) -> None:
+    def __init__(self, network: bytes, epoch: int, configuration: Json, began_us: int = 0) -> None:
         members = configuration["validators"]
         self.network, self.epoch = network, epoch
+        self.began_us = began_us
+        """The time of the last block of the epoch before, or 0."""
         self.has_seals: bool = configuration["version"] > 1
         """Whether it signs seals, and a results root in its handover."""
         self.has_books: bool = configuration["version"] > 6

@@ -94,9 +94,8 @@ class Chain:
         ending.check_certificate(signed, certified, ending.quorum)
         if len(set(certified["signers"])) < len(certified["signers"]):
             raise InvalidProof("the handover lists a signer twice")
-        self.committees.append(
-            Committee(ending.network, ending.epoch + 1, handover["configuration"])
-        )
+        rules, began_us = handover["configuration"], handover["last"]["timestamp"]
+        self.committees.append(Committee(ending.network, ending.epoch + 1, rules, began_us))
         self.handovers.append(certified)
         previous = self.hashes[-1] if self.hashes else bytes(32)
         self.hashes.append(

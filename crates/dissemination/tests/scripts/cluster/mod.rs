@@ -239,7 +239,7 @@ impl Cluster {
             unexecuted: stored.filter(|header| !executed.contains(header)).collect(),
             executed,
             executed_at: done.last().map_or(Timestamp(0), |block| block.timestamp()),
-            capacity_bytes_per_s: None,
+            ..Restored::default()
         };
         let mut out = Vec::new();
         node.unsynced.clear();

@@ -1,4 +1,4 @@
-//! B1 to B7: books, each rule as a short script.
+//! B1 to B8: books, each rule as a short script.
 
 use tidewater_ledger::BookEntries;
 use tidewater_protocol::{BookClaim, BookEntry, Head, HoldTerms, Policy, Position, Reference};
@@ -31,7 +31,7 @@ impl Council {
     }
 
     fn head(&self, wallet: u64) -> Head {
-        self.status(wallet).0
+        self.status(wallet).0.in_epoch(self.state().root_timestamp())
     }
 
     /// The keys that the latest block has entered in any book, and whether each is paid.
@@ -348,6 +348,7 @@ fn b5_an_amendment_that_shortens_the_window_ends_no_key_before_an_earlier_head()
     it.all_ready();
     assert_eq!(it.epoch(), 1);
     it.books.ledger = restore(&it.books.snapshot(|_| {}));
+    let head = head.in_epoch(it.state().root_timestamp());
     [2, 11, 12, 13].into_iter().for_each(|byte| it.alice_pays(head, byte).unwrap());
     it.wait(replaced_ms + WINDOW_MS - 1 - it.now_ms);
     assert_eq!(
@@ -570,4 +571,18 @@ fn b7_a_note_and_a_payment_race_and_the_first_decides() {
         assert_eq!(it.entered(), [(1, !is_note_first)]);
         assert_eq!(it.books.balance(ALICE), OPENING_BALANCE - u64::from(!is_note_first));
     }
+}
+
+#[test]
+fn b8_a_head_can_be_claimed_only_in_the_epoch_in_which_it_was_read() {
+    let mut it = Council::of(4);
+    let former = it.head(ALICE);
+    it.alice_pays(former, 1).unwrap();
+    let (present, unopened) = (it.head(ALICE), it.head(GROUP));
+    it.amend(&RAISE).unwrap();
+    it.all_ready();
+    assert_eq!([former, present].map(|head| it.alice_pays(head, 2)), [Err(StaleBook); 2]);
+    assert_eq!(it.note(GROUP, unopened, 2), Err(StaleBook));
+    let head = it.head(ALICE);
+    assert_eq!([1, 2].map(|key| it.alice_pays(head, key)), [Err(DuplicateReference), Ok(())]);
 }

@@ -39,8 +39,8 @@ final class BookCopy {
 
   private BookEntries entries;
   private EarlierKeys earlier;
-  /** That in which the earlier keys were last checked. An accepted loss begins another. */
-  private int epoch;
+  /** Of the epoch in which the head was read, and the earlier keys checked. An accepted loss begins another. */
+  private Committee signers;
   /** When the present head was asked for. It is null until the first has come. */
   private volatile Long askedNanos;
   /** Grows whenever the book may have lost keys: if the copy was made anew, and in each new epoch. */
@@ -49,7 +49,10 @@ final class BookCopy {
   private long failedNanos = System.nanoTime();
   private TidewaterException failure;
 
-  /** @param used for each key that the book has up to that head, the entry that answers */
+  /**
+   * @param head as a claim names it
+   * @param used for each key that the book has up to that head, the entry that answers
+   */
   record Search(Bytes head, Map<Reference, BookEntry> used) {}
 
   /** @param stem begins the names of its files */
@@ -76,7 +79,7 @@ final class BookCopy {
             .reduce(BookEntry::answering)
             .ifPresent(word -> used.put(key, new BookEntry(packed, word)));
       }
-      return new Search(entries.head(), used);
+      return new Search(BookEntry.headInEpoch(entries.head(), signers), used);
     }
   }
 
@@ -166,8 +169,12 @@ final class BookCopy {
 
   private void read() throws InterruptedException {
     long beganNanos = System.nanoTime();
-    int newestEpoch = client.epochs().newest().epoch();
-    BookStatus status = client.reads.bookStatus(wallet);
+    Committee newest;
+    BookStatus status;
+    do {
+      newest = client.epochs().newest();
+      status = client.reads.bookStatus(wallet);
+    } while (newest != client.epochs().newest());
     Instant since = oldestNeeded(status.time());
     Optional<BookPages> continuation = readOn(status, since);
     BookPages pages = continuation.isPresent() ? continuation.get() : readAnew(status, since);
@@ -176,7 +183,7 @@ final class BookCopy {
       base.add(pages.packed(), status.head());
     }
     // After an accepted loss, other debits may have the same count and the same last position.
-    boolean isChecked = askedNanos != null && epoch == newestEpoch && continuation.isPresent() && base.oldest().isPresent();
+    boolean isChecked = askedNanos != null && signers == newest && continuation.isPresent() && base.oldest().isPresent();
     EarlierKeys keys = isChecked ? earlier : earlier.update(client, wallet, base.opening, since);
     if (keys != earlier) {
       keys.save(earlierFile, firstHead);
@@ -189,10 +196,10 @@ final class BookCopy {
         base.add(pages.packed(), status.head());
       }
       hasLostEntries |= askedNanos != null && continuation.isEmpty() && entries.oldest().isPresent();
-      generation += continuation.isPresent() && keys == earlier && epoch == newestEpoch ? 0 : 1;
+      generation += continuation.isPresent() && keys == earlier && signers == newest ? 0 : 1;
       entries = base;
       earlier = keys;
-      epoch = newestEpoch;
+      signers = newest;
       askedNanos = beganNanos;
     }
   }

@@ -1,6 +1,7 @@
 package tidewater;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.UUID;
@@ -45,6 +46,12 @@ record BookEntry(UUID key, long word) {
 
   static Bytes firstHead(Bytes network, Address wallet) {
     return new Encoder().text("tidewater book").bytes(network).address(wallet).finish().sha256().first(Claim.HEAD_SIZE);
+  }
+
+  /** How a claim names a head that was read in this committee's epoch. */
+  static Bytes headInEpoch(Bytes head, Committee signers) {
+    var named = ByteBuffer.wrap(head.array.clone()).order(ByteOrder.LITTLE_ENDIAN);
+    return Bytes.of(named.putLong(0, named.getLong(0) ^ signers.beganMicros).array());
   }
 
   static Bytes headAfter(Bytes head, List<BookEntry> entries) {

@@ -102,7 +102,7 @@ record Chain(List<Committee> committees, List<JsonNode> handovers, List<Bytes> h
     Bytes encoded = encode(handover);
     var signers = ending.checkCertificate(statement(encoded), certified, ending.quorum());
     unless(signers.size() == certified.path("signers").size(), "a signer is listed twice");
-    committees.add(new Committee(ending.network(), epoch, handover.path("configuration")));
+    committees.add(new Committee(ending.network(), epoch, handover.path("configuration"), Json.number(handover.path("last").path("timestamp"))));
     handovers.add(certified);
     var named = new Encoder().text("tidewater handover").bytes(ending.network());
     Bytes previous = hashes.isEmpty() ? Bytes.of(new byte[32]) : hashes.get(hashes.size() - 1);

@@ -36,6 +36,9 @@ final class Committee {
 
   private final Bytes network;
   private final int epoch;
+  /** The time of the last block of the epoch before, or 0. */
+  final long beganMicros;
+
   private final boolean hasSeals;
   final boolean hasBooks;
   final boolean keepsRejections;
@@ -55,7 +58,8 @@ final class Committee {
   }
 
   /** From genesis, or from a handover that has been verified. */
-  Committee(Bytes network, int epoch, JsonNode configuration) {
+  Committee(Bytes network, int epoch, JsonNode configuration, long beganMicros) {
+    this.beganMicros = beganMicros;
     this.network = network;
     this.epoch = epoch;
     hasSeals = Json.number(configuration.path("version")) > 1;

@@ -24,7 +24,7 @@ public final class Genesis {
     out.bytes(Configuration.encodeRules(document));
     out.bytes(Json.bytes(document.path("opening_balances"), 32));
     hash = out.bytes(Configuration.encodeMembers(document)).finish().sha256();
-    committee = new Committee(network(), 0, document);
+    committee = new Committee(network(), 0, document, 0);
     var members = StreamSupport.stream(document.path("validators").spliterator(), false).toList();
     members.parallelStream().forEach(Committee::checkPossession);
   }
