@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::keys::Keys;
 use crate::memory::Memory;
 use crate::other_books::OtherBooks;
-use crate::{Group, Payment, Store};
+use crate::{Group, Payment, Status, Store};
 
 /// The most orders under way. At 0.8 s for a receipt, that allows 80,000 a second.
 const MAX_OPEN: usize = 65_536;
@@ -164,9 +164,22 @@ impl Payer {
         self.client.network().committee().root_timestamp()
     }
 
-    /// It comes before the caller hears of it. After a loss, each book that had the key must get it again.
+    /// What an order is told whose key is used up. A conflict is a final no too, even with a payment.
+    async fn tell(&self, wallet: WalletId, order: &Order, used: &Used) -> Result<Payment, Failure> {
+        let payment = Payment::told(used, order);
+        if used.is_final_no() || payment.status == Status::Conflict {
+            Box::pin(self.keep(wallet, order.reference, used)).await?;
+        }
+        Ok(payment)
+    }
+
+    /// It comes before the caller hears a final no. After a loss, each book that had the key must get it again.
     async fn keep(&self, wallet: WalletId, key: Reference, used: &Used) -> Result<(), Failure> {
-        let Some(memory) = self.memory.as_ref().filter(|_| used.is_final_no()) else {
+        let Some(memory) = &self.memory else {
+            // The outbox has kept any other by itself.
+            if !used.is_final_no() {
+                self.outbox.carry(self.keeper_of(wallet), vec![(key, used.id())]).await?;
+            }
             return Ok(());
         };
         let mut books = BTreeSet::from([self.keeper_of(wallet)]);
@@ -313,7 +326,8 @@ impl Payer {
             if let Some(why) = self.fault(&order) {
                 // The key may have been paid while such an order was valid.
                 let used = Box::pin(self.used(wallet, reference)).await?;
-                return Ok(used.map_or(Payment::refused(why), |it| Payment::told(&it, &order)));
+                let Some(used) = used else { return Ok(Payment::refused(why)) };
+                return self.tell(wallet, &order, &used).await;
             }
         }
         let group =
@@ -369,11 +383,10 @@ impl Payer {
             };
             signed.boxed()
         };
-        let answer = self.outbox.pay(order, scope, sign).await?;
-        if let OutboxAnswer::Used(used) = &answer {
-            self.keep(wallet, order.reference, used).await?;
+        match self.outbox.pay(order, scope, sign).await? {
+            OutboxAnswer::Used(used) => self.tell(wallet, order, &used).await,
+            OutboxAnswer::Open(sent, result) => Ok(Payment::open(&sent, result)),
         }
-        Ok(Payment::of(answer, order))
     }
 
     async fn order(
@@ -419,7 +432,7 @@ impl Payer {
             None => self.outbox.find(&self.books(wallet), reference).await?,
             paid => paid,
         };
-        if let Some(used) = &used {
+        if let Some(used) = used.as_ref().filter(|it| it.is_final_no()) {
             self.keep(wallet, reference, used).await?;
         }
         Ok(used)
@@ -437,7 +450,7 @@ impl Payer {
         let now = Instant::now();
         let outcome = async |it: &Instruction| {
             Ok(match self.outbox.find_since(&self.books(it.wallet), it.reference, now).await? {
-                Some(used) => Payment::told(&used, &self.order(it.clone()).await),
+                Some(used) => self.tell(it.wallet, &self.order(it.clone()).await, &used).await?,
                 None => Payment::unsent(),
             })
         };

@@ -3,8 +3,10 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tidewater_client::{Outbox, OutboxAnswer, OutboxError, SubmitError, Used, hold_life};
-use tidewater_protocol::{Order, Outcome, Receipt, Rejection, Timestamp, Transfer, TransferId};
+use tidewater_client::{Outbox, OutboxError, SubmitError, Used, hold_life};
+use tidewater_protocol::{
+    Order, Outcome, Receipt, Rejection, Timestamp, Transfer, TransferId, Verified,
+};
 use utoipa::ToSchema;
 
 /// That of a note which cancels a key.
@@ -89,12 +91,8 @@ impl Payment {
         Self::without_receipt(Status::Conflict, Some(with), reason)
     }
 
-    /// How one call to pay this order has ended.
-    pub(crate) fn of(answer: OutboxAnswer, order: &Order) -> Self {
-        let (sent, result) = match answer {
-            OutboxAnswer::Used(used) => return Self::told(&used, order),
-            OutboxAnswer::Open(sent, result) => (sent, result),
-        };
+    /// How a call has ended that has left its key free.
+    pub(crate) fn open(sent: &Transfer, result: Result<Verified<Receipt>, SubmitError>) -> Self {
         let (status, reason) = match result {
             Ok(receipt) => match receipt.entry().outcome {
                 Outcome::Applied
@@ -107,14 +105,14 @@ impl Payment {
                     reason: Rejection::StaleBook | Rejection::DuplicateReference,
                     ..
                 } => (Status::Pending, it.to_string()),
-                it => (Status::Refused, with_claimants(it, &sent)),
+                it => (Status::Refused, with_claimants(it, sent)),
             },
             Err(SubmitError::Unknown(_)) => (Status::Pending, "there is no answer yet".into()),
             Err(SubmitError::Expired(_)) => (Status::Expired, "it never took effect".into()),
             Err(SubmitError::Refused(why)) if why.reason.is_temporary() => {
                 (Status::Pending, why.to_string())
             }
-            Err(SubmitError::Refused(why)) => (Status::Refused, with_claimants(why, &sent)),
+            Err(SubmitError::Refused(why)) => (Status::Refused, with_claimants(why, sent)),
         };
         Self::without_receipt(status, Some(sent.id()), reason)
     }

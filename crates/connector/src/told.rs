@@ -1,4 +1,4 @@
-//! The keys that were told to be used up without a payment. The bank may pay anew under another key, so
+//! The keys for which a caller has heard a final no: rejected, cancelled, or in conflict. The bank may pay anew under another key, so
 //! they must stay used up if an accepted loss undoes their entries.
 //!
 //! A copy's outbox keeps only what that copy has told, and may be lost with its container. So each is in the

@@ -456,6 +456,27 @@ fn a_paused_twin_without_its_database_pays_nothing_that_a_loss_has_freed() {
 }
 
 #[test]
+fn an_order_that_was_told_conflict_is_not_paid_once_a_loss_has_undone_its_rival() {
+    let folder = Folder::new();
+    let (localnet, lose_all) = crate::feed::network_that_can_accept_a_loss(&folder);
+    let copy = |it| Connector::start(&folder, &format!("--key {ALICE} --outbox {it}"));
+    let (first, mut other) = (payment(&folder, ALICE), payment(&folder, ALICE));
+    other["amount"] = "2".into();
+    let teller = copy("lost");
+    assert_eq!(["K", "ALONE"].map(|it| teller.order("payments", it, first.clone()).0), [200; 2]);
+    assert_eq!(teller.order("payments", "K", other.clone()).0, 409);
+    drop(teller);
+    let running = copy("running");
+    assert_eq!(running.order("payments", "K", first.clone()).1["status"], "applied");
+    let _localnet = lose_all(localnet);
+    eventually("it has seen the loss", || running.call("payments?reference=ALONE", None).0 == 404);
+    for copy in [running, copy("new")] {
+        assert_eq!(copy.order("payments", "K", other.clone()).0, 409);
+        assert_eq!(copy.order("payments", "ALONE", first.clone()).1["status"], "applied");
+    }
+}
+
+#[test]
 fn a_group_goes_on_after_a_loss() {
     let folder = Folder::new();
     let (localnet, go_back) = crate::feed::network_that_can_go_back(&folder);

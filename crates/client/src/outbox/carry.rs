@@ -70,7 +70,8 @@ impl Outbox {
         self.carry(wallet, answers).await
     }
 
-    /// The same for transfers that are known to be their keys' final answers.
+    /// The same for transfers that are known to be their keys' final answers. The folder keeps even a
+    /// paid one, so that its key stays used up if a loss undoes it.
     pub async fn carry(
         &self,
         wallet: WalletId,
@@ -79,7 +80,6 @@ impl Outbox {
         self.check_version().await?;
         let wallet = self.wallet(wallet);
         wallet.catch_up(None).await?;
-        let answers = unpaid(&wallet, answers, |it| it.0).await?;
         wallet.told.add(answers.clone()).await?;
         let is_done = self.send_notes(&wallet, answers).await?;
         if !is_done {

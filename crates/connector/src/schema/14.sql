@@ -26,7 +26,7 @@ DELETE FROM unproven;
 INSERT INTO unproven SELECT wallet FROM watched
 WHERE since > 0 AND NOT EXISTS (SELECT 1 FROM feed WHERE earliest < (SELECT min(since) FROM watched));
 
--- Each key that was told to be rejected or cancelled, with each wallet whose book must have it.
+-- Each key that was told to be rejected, cancelled or in conflict, with each wallet whose book must have it.
 CREATE TABLE IF NOT EXISTS told (
     number BIGINT PRIMARY KEY,
     wallet TEXT NOT NULL,
