@@ -17,7 +17,7 @@ use tidewater_protocol::{
     BatchHeader, Block, BlockResults, Epoch, Handover, Outcome, ValidatorIndex,
 };
 use tidewater_storage::{Error, VotingEntry};
-use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored};
+use tidewater_validator::{Assignment, Carryover, Executed, Execution, Restored, Skipped};
 
 use crate::recorder::{Applied, Recorder};
 use crate::shared::Shared;
@@ -41,6 +41,7 @@ struct Tentative {
     executed: ExecutedBlock,
     records: Vec<BatchRecord>,
     junk_bytes: Vec<(ValidatorIndex, u32)>,
+    skipped: Skipped,
     ends_cut: bool,
 }
 
@@ -148,13 +149,19 @@ impl Executor {
         self.shared.ledger.write().begin_block(block);
         let first_position = self.shared.ledger.read().tip().next_position();
         let (shared, mut position) = (&self.shared, first_position);
+        let mut skipped = Skipped::default();
         let applied = block.batches().iter().enumerate().map_while(|(index, header)| {
             let instructions = (prepared.get(index).map(Cow::from))
                 .or_else(|| shared.instructions(header).map(Cow::from))?;
             // Lines are large, so they go no further than this core's cache.
             let lines = shared.ledger.write().apply(&instructions);
             let ids = instructions.iter().map(|instruction| instruction.id);
-            let entries = ExecutedBatch::entries_of(position, ids, &lines);
+            let entries = ExecutedBatch::entries_of(position, ids.clone(), &lines);
+            if entries.len() < lines.len() {
+                let expired = ids.filter(|id| id.deadline() < block.timestamp()).count();
+                skipped.expired += expired as u32;
+                skipped.repeats += (lines.len() - entries.len() - expired) as u32;
+            }
             position = position + entries.len() as u64;
             Some(Applied { entries, lines: EncodedLines::new(&lines) })
         });
@@ -169,7 +176,7 @@ impl Executor {
         let mut ledger = self.shared.ledger.write();
         ledger.finish_block(results);
         let ends_cut = ledger.tip_ends_cut();
-        self.tentative.push_back(Tentative { executed, records, junk_bytes, ends_cut });
+        self.tentative.push_back(Tentative { executed, records, junk_bytes, skipped, ends_cut });
         Ok(results)
     }
 
@@ -188,7 +195,7 @@ impl Executor {
 
     /// Shows the oldest tentative block to readers, and hands it to the cutter.
     fn finalize(&mut self, block: Arc<Block>) -> Executed {
-        let Tentative { executed, records, junk_bytes, ends_cut } =
+        let Tentative { executed, records, junk_bytes, skipped, ends_cut } =
             self.tentative.pop_front().expect("the block has been executed");
         let results = *executed.results();
         let certified = self.shared.found(self.shared.stored_signatures(results.height));
@@ -221,7 +228,7 @@ impl Executor {
         }
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);
-        Executed { results, is_certified, junk_bytes, handover: handover.map(Box::new) }
+        Executed { results, is_certified, junk_bytes, skipped, handover: handover.map(Box::new) }
     }
 
     fn compare_with_certified(&self, ours: &Handover) {

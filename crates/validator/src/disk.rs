@@ -284,8 +284,19 @@ pub struct Executed {
     pub is_certified: bool,
     /// For each batch, its author and the part of its bytes whose transfers took no effect.
     pub junk_bytes: Vec<(ValidatorIndex, u32)>,
+    /// Its transfers that got no place in the log.
+    pub skipped: Skipped,
     /// What comes next, if it is the last block of its epoch.
     pub handover: Option<Box<Handover>>,
+}
+
+/// Counts of transfers that were ordered in vain (E2, E3).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Skipped {
+    /// Those that were in the log already, or could not be read.
+    pub repeats: u32,
+    /// Those that were past their deadline.
+    pub expired: u32,
 }
 
 /// Something that a reader needed and did not find intact. Peers can supply it.

@@ -46,8 +46,8 @@ pub use action::{Action, Event, Refusal};
 pub use catch_up::{CatchUpMessage, ChainCheck, CheckedChain};
 pub use chain::Tip;
 pub use disk::{
-    Assignment, Executed, Execution, Loaded, Missing, OwnLog, Read, Restored, VotingRecord, Write,
-    Written,
+    Assignment, Executed, Execution, Loaded, Missing, OwnLog, Read, Restored, Skipped,
+    VotingRecord, Write, Written,
 };
 pub use evidence::{Evidence, EvidenceError};
 pub use handover::{Carryover, CheckedHandover, HandoverCheck, HandoverMessage};

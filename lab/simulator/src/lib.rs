@@ -25,6 +25,7 @@ mod report;
 mod roster;
 mod scenario;
 mod surroundings;
+mod waste;
 mod watch;
 mod world;
 
@@ -32,4 +33,5 @@ pub use campaign::run_seeds;
 pub use report::{Failure, Run, Service, Spread, Summary};
 pub use scenario::{Scenario, Situation, Widening};
 pub use surroundings::Trace;
+pub use waste::Waste;
 pub use world::simulate;

@@ -13,6 +13,8 @@ use tidewater_scenario::FaultKind;
 use tidewater_testkit::stand_in::StandInVerifier;
 use tidewater_validator::Message;
 
+use crate::waste::Copies;
+
 /// For each kind of fault, what it did and how often.
 pub type Effects = BTreeMap<FaultKind, BTreeMap<&'static str, u64>>;
 
@@ -60,6 +62,7 @@ pub struct Meter {
     pub traffic: Vec<Traffic>,
     pub bytes_by_kind: BTreeMap<&'static str, u64>,
     pub effects: Effects,
+    pub copies: Copies,
     pub checkpoint_joins: u64,
     pub mutes: u64,
     pub changes_given_up: u64,
@@ -77,6 +80,7 @@ impl Meter {
             traffic: vec![Traffic::default(); size],
             bytes_by_kind: BTreeMap::new(),
             effects: Effects::new(),
+            copies: Copies::default(),
             checkpoint_joins: 0,
             mutes: 0,
             changes_given_up: 0,

@@ -304,6 +304,7 @@ impl<'a> Surroundings<'a> {
         let (message, mut copies) = (Rc::new(message), 0);
         let mut peers = to.resolve(roster.index(from.validator), roster.numbers.len());
         peers.iter_mut().for_each(|peer| *peer = roster.number(*peer));
+        self.meter.copies.on_sent(from.validator, (to, &peers), &message);
         if lane == Lane::Batches && self.scenario.has_cores() {
             self.network.most_urgent_first(from.validator, &mut peers);
         }

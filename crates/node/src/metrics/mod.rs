@@ -13,8 +13,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tidewater_api::Reason;
 use tidewater_protocol::{Block, Timestamp, ValidatorIndex};
-use tidewater_validator::Executed;
-use tidewater_validator::Message;
+use tidewater_validator::{Executed, Message, Skipped};
 
 pub(crate) use self::readings::Readings;
 pub(crate) use self::recent::{BlockSummary, Recent, Second};
@@ -35,6 +34,7 @@ pub(crate) struct Metrics {
     pub(crate) received: Traffic,
     pub(crate) recent: Recent,
     executed: Counter,
+    skipped: Family<Labels<&'static str, 1>, Counter>,
     refused: Family<Labels<&'static str, 1>, Counter>,
     malformed: Family<Labels<u16, 1>, Counter>,
     committed_bytes: Family<Labels<u16, 1>, Counter>,
@@ -88,6 +88,7 @@ impl Default for Metrics {
             received: Traffic::default(),
             recent: Recent::default(),
             executed: Counter::default(),
+            skipped: Family::default(),
             refused: Family::default(),
             malformed: Family::default(),
             committed_bytes: Family::default(),
@@ -114,6 +115,7 @@ impl Metrics {
             "transfers_refused", self.refused, "Transfers that admission refused";
             "receipts", self.receipts, "Receipts handed to waiting clients";
             "transfers_executed", self.executed, "Log entries executed, from all authors";
+            "transfers_skipped", self.skipped, "Transfers that were ordered as repeats, or expired";
             "stage_seconds", self.stages, "Where sampled transfers of our own clients waited";
             "work_seconds", self.work, "How long each piece of work took";
             "work_wait_seconds", self.work_wait, "How long it waited for a thread";
@@ -147,6 +149,10 @@ impl Metrics {
         let results = &executed.results;
         for &(author, size_bytes) in &executed.junk_bytes {
             self.junk_bytes.get_or_create(&[("peer", author.0)]).inc_by(size_bytes.into());
+        }
+        let Skipped { repeats, expired } = executed.skipped;
+        for (reason, count) in [("repeat", repeats), ("expired", expired)] {
+            self.skipped.get_or_create(&[("reason", reason)]).inc_by(count.into());
         }
         self.executed.inc_by(results.entry_count.into());
         self.recent.on_executed(executed, now.since(results.timestamp));

@@ -69,8 +69,13 @@ impl Script {
     }
 
     fn executes(&mut self) {
-        let executed =
-            Executed { results: TRUE, is_certified: false, junk_bytes: Vec::new(), handover: None };
+        let executed = Executed {
+            results: TRUE,
+            is_certified: false,
+            junk_bytes: Vec::new(),
+            skipped: Default::default(),
+            handover: None,
+        };
         self.step(|collector, actions| collector.on_executed(START_UPTIME, &executed, actions));
     }
 
@@ -191,7 +196,13 @@ fn a_block_without_entries_or_with_a_stored_certificate_is_not_signed() {
     for (results, is_certified) in
         [(empty, false), (BlockResults { height: Height(2), ..TRUE }, true)]
     {
-        let executed = Executed { results, is_certified, junk_bytes: Vec::new(), handover: None };
+        let executed = Executed {
+            results,
+            is_certified,
+            junk_bytes: Vec::new(),
+            skipped: Default::default(),
+            handover: None,
+        };
         script.step(|collector, actions| collector.on_executed(START_UPTIME, &executed, actions));
     }
     assert_eq!(script.take_signed(), []);
@@ -365,6 +376,7 @@ fn h8_an_epochs_last_blocks_are_announced_as_soon_as_all_are_executed() {
         results: old(5_000),
         is_certified: false,
         junk_bytes: Vec::new(),
+        skipped: Default::default(),
         handover: None,
     };
     collector.on_executed(START_UPTIME, &last, &mut actions);

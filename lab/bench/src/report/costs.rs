@@ -27,6 +27,12 @@ pub struct Costs {
     pub egress_max_over_mean: Option<f64>,
     /// The same for bytes sent in answer to fetches.
     pub fetch_served_max_over_mean: Option<f64>,
+    /// The share of the ordered transfers that were in the log already.
+    pub ordered_repeats_share: Option<f64>,
+    /// The share of them that were past their deadline.
+    pub ordered_expired_share: Option<f64>,
+    /// The mean validator's answers to fetches, over the size of the transfers in the log.
+    pub served_bytes_per_payload_byte: Option<f64>,
     /// The share of bytes between validators that is ordering messages and certificates.
     pub ordering_share_of_bytes: Option<f64>,
     /// The mean validator's CPU time for each ack, by the name of the thread.
@@ -54,7 +60,16 @@ impl Costs {
         let counters = means(honest, |usage| &usage.counters);
         let per_ack = |(name, ms): (String, f64)| Some((name, ratio(ms * 1000.0, acked as f64)?));
         let threads = means(honest, |usage| &usage.thread_cpu_ms);
+        let [executed, repeats, expired] =
+            ["executed_total", "skipped_total/repeat", "skipped_total/expired"]
+                .map(|name| counters.get(&format!("transfers_{name}")).copied().unwrap_or(0.0));
         Self {
+            ordered_repeats_share: ratio(repeats, executed + repeats + expired),
+            ordered_expired_share: ratio(expired, executed + repeats + expired),
+            served_bytes_per_payload_byte: ratio(
+                mean(&|usage| sent(usage, is_fetched)),
+                payload_bytes as f64,
+            ),
             cpu_us_per_transfer: ratio(cpu_ms(0, usize::MAX) * 1000.0, acked as f64),
             cores_per_validator: ratio(
                 cpu_ms(run.workload.warm_s() as usize, steady_s as usize),

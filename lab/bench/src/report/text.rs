@@ -31,6 +31,7 @@ impl Display for Report {
         row("stall", &format!("{:.2} s with next to no receipts", self.longest_stall_s))?;
         row("a validator", &costs.resources())?;
         row("network", &costs.network())?;
+        row("waste", &costs.waste())?;
         row("stages, ms", &list(&costs.stage_mean_ms))?;
         row("threads, µs", &list(&costs.thread_cpu_us_per_transfer))?;
         row("clients", &list(&self.clients))?;
@@ -76,6 +77,16 @@ impl Costs {
         let bound = figure(self.memory_bound_mb.map(f64::from), 0);
         let memory = format!("{rss} MB at peak of {bound} allowed");
         format!("{cores} cores, {cpu} µs a transfer, {memory}, {disk} disk bytes a byte")
+    }
+
+    fn waste(&self) -> String {
+        let [repeats, expired, served] = [
+            self.ordered_repeats_share,
+            self.ordered_expired_share,
+            self.served_bytes_per_payload_byte,
+        ]
+        .map(|share| figure(share.map(|share| share * 100.0), 1));
+        format!("ordered {repeats}% repeats and {expired}% expired; served {served}% of the log")
     }
 
     fn network(&self) -> String {

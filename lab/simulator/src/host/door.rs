@@ -136,6 +136,8 @@ impl Door {
                     Action::ConfirmCurrent => self.admission.on_behind(),
                     Action::Submit { ticket, client, arrived_at, transfers } => {
                         world.profile.on_admitted(now.uptime.since(arrived_at));
+                        let ids = transfers.iter().map(|(id, _)| *id);
+                        world.meter.copies.on_accepted(self.host.validator, ids);
                         let submit = Input::Submit { ticket, client, arrived_at, transfers };
                         world.assign(world.now(), self.host, Task::Tell(epoch, submit.into()));
                     }

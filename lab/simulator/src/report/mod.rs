@@ -38,6 +38,8 @@ pub struct Run {
     pub submissions: Vec<Submission>,
     /// What their callers met with.
     pub service: Service,
+    /// What its blocks ordered in vain.
+    pub waste: crate::Waste,
     /// For each honest validator.
     pub traffic: Vec<Traffic>,
     /// What all validators sent, by kind of message.

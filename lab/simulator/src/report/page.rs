@@ -72,6 +72,15 @@ impl Page<'_> {
         let counts = refusals.chain([("failovers", profile.failovers)]);
         let real = |count| count * u64::from(scenario.weight);
         row(out, "refusals", counts.map(|(name, count)| format!("{name} {}", real(count))))?;
+        let shares = run.waste.shares().map(|(name, it)| format!("{name} {:.1}%", 100.0 * it));
+        let mean_mb = |bytes| real(bytes) as f64 / run.traffic.len() as f64 / 1e6;
+        let repair = [
+            ("fetched", run.total(|it| it.fetched_bytes)),
+            ("lacked", run.total(|it| it.missing_bytes)),
+            ("served", run.total(|it| it.served_bytes)),
+        ];
+        row(out, "waste", shares.into_iter())?;
+        row(out, "mean MB", repair.iter().map(|it| format!("{} {:.0}", it.0, mean_mb(it.1))))?;
         let proposers: Vec<_> = run.chain.iter().map(|block| block.header()).collect();
         let tenures =
             proposers.chunk_by(|one, other| one.proposer == other.proposer).map(|blocks| {

@@ -211,7 +211,8 @@ impl Summary {
             .iter()
             .map(|(&name, &count)| (name, count as f64 / honest / seconds));
         let known = figures.into_iter().filter_map(|(name, value)| Some((name, value?)));
-        let all: BTreeMap<_, _> = known.chain(work).chain(run.figures.clone()).collect();
+        let known = known.chain(work).chain(run.waste.shares());
+        let all: BTreeMap<_, _> = known.chain(run.figures.clone()).collect();
         for (name, value) in all.into_iter().filter(|(_, value)| value.is_finite()) {
             self.figures.entry(name).or_default().add(value);
         }

@@ -211,6 +211,7 @@ impl<'a> World<'a> {
             last_ready_at: meter.last_ready_at,
             submissions,
             service,
+            waste: meter.copies.waste(&watch.chain),
             traffic: honest.map(|validator| meter.traffic[validator.as_usize()]).collect(),
             bytes_by_kind: meter.bytes_by_kind.clone(),
             signature_work: meter.signature_work(),
