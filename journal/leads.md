@@ -17,7 +17,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 - Carrying over holds up a connector's payments: 100,000 keys took 22 s.
 - After an accepted loss, a gateway's folder answers for an alias with its own undone rejection, even if another gateway has since entered a new rejection there. If that one stands for later payments, a copy of those could get `RJCT`.
 - A gateway's transactions with different amounts are never twins. So a copy that has lost its UETR and has a damaged amount gets `RJCT` beside the sound one.
-- Java's and Python's followers of the log do not come back to their preferred validator, as Rust's does.
 
 ## Not tried since the fixes
 

@@ -14,4 +14,5 @@ With the rate and the strangers' limit both at a tenth, the lag was 19 s and ris
 
 **Test.** `a_follower_comes_back_to_its_preferred_validator_after_each_failure`.
 
-**Left.** The Java and Python followers still go round in turn.
+**Java and Python** had more of it than we thought. Whoever failed any call once, even with "busy", went to the back of the line for good, so payments and reads left the preferred validator too.
+Both now come back in the same way (F17), and so does Python's follower of the log. Java has none: its follower of an account uses the line.

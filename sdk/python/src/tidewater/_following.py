@@ -6,8 +6,9 @@ stands on, and raises `Undone` once the log lacks that.
 
 import logging
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 
+from ._absence import Absence
 from ._accounts import Accounts
 from ._codec import untrusted
 from ._history import History
@@ -21,6 +22,8 @@ _LOG = logging.getLogger(__package__)
 _POLL_S = 0.2
 # A follower that has learned nothing for so long looks for its block again, or says why it cannot.
 _LONG_SILENCE_S = 15
+# A record that is older than this after a change of validator was delayed.
+_DELAYED_S = 1.5
 
 
 def _check_place(accounts: Accounts, place: Balance | Receipt, present: Balance) -> None:
@@ -60,17 +63,21 @@ class LogFollower:
     def __init__(self, accounts: Accounts, position: int, last: Receipt | None) -> None:
         self._accounts, self._roster = accounts, accounts.roster
         self._position, self._last = last.position + 1 if last else position, last
-        self._heard = time.monotonic()
+        self._heard, self._absence = time.monotonic(), Absence()
 
     def __iter__(self) -> Iterator[Record]:
         roster = self._roster
         while True:
             # A validator that withholds looks like an idle network, so silence ends its turn too.
             roster.stay_current()
-            start, denials = self._position, list[Denied]()
-            for connection in roster.line():
+            start, denials, line = self._position, list[Denied](), roster.line()
+            while line:
+                connection = line.pop(0)
                 try:
-                    yield from self._records_from(connection)
+                    if preferred := (yield from self._records_from(connection)):
+                        # The substitute comes next again if that fails.
+                        line = [preferred, connection, *(it for it in line if it is not preferred)]
+                        continue
                 except Denied as denial:
                     denials.append(denial)
                 except TidewaterError:
@@ -84,8 +91,11 @@ class LogFollower:
             if self._position == start and not any(it.endpoint.token for it in roster.line()):
                 roster.check_denials(denials)
 
-    def _records_from(self, connection: Connection) -> Iterator[Record]:
-        """It begins with the last record again, which shows that the validator has the same log."""
+    def _records_from(self, connection: Connection) -> Generator[Record, None, Connection | None]:
+        """It begins with the last record again, which shows that the validator has the same log.
+
+        Returns the preferred validator if it is time to go back there.
+        """
         first = self._last.position if self._last else self._position
         with untrusted("stream"):
             pace, began = Pace(self._accounts.now_s), time.monotonic()
@@ -96,14 +106,20 @@ class LogFollower:
                 receipt = (record := self._roster.record(connection, line)).receipt
                 is_new = position == self._position
                 if receipt.position != position or not (is_new or receipt == self._last):
-                    return
+                    break
                 keeps_up = not is_new or pace.keeps_up(receipt.timestamp_us / 1e6, waited_s)
                 if is_new:
                     self._position, self._last = position + 1, receipt
                     yield record
                 self._heard = began = time.monotonic()
+                if is_new and (preferred := self._roster.preferred) and preferred is not connection:
+                    age_s = self._roster.clock.estimate_s() - receipt.timestamp_us / 1e6
+                    self._absence.begin(was_costly=age_s > _DELAYED_S)
+                    if self._absence.ends(preferred, self._position):
+                        return preferred
                 if not keeps_up:
-                    return
+                    break
+        return None
 
     def _explain_silence(self) -> None:
         try:

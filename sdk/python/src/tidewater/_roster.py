@@ -1,4 +1,7 @@
-"""Which validators are asked in each epoch, and in what order. Whoever fails goes to the back."""
+"""Which validators are asked in each epoch, and in what order.
+
+Whoever fails goes to the back. Only the first that the caller has listed comes back by itself.
+"""
 
 import math
 import random
@@ -11,6 +14,7 @@ from dataclasses import replace
 from functools import partial
 from typing import TypeVar
 
+from ._absence import Absence
 from ._address import canonical
 from ._clock import LedgerClock
 from ._codec import Json, uint, untrusted
@@ -64,6 +68,8 @@ class Roster:
         self.pressure = Pressure()
         self.clock = LedgerClock()
         self._line: list[Connection] = []
+        self.preferred: Connection | None = None
+        self._absence = Absence()
         self._dissent = Dissent(0, 0)
         self._seated: Chain | None = None
         self._refreshed_at, self._refresh_after_s = 0.0, 0
@@ -83,6 +89,9 @@ class Roster:
                     self._start_comparing(members + self._seeds, _no_dissent(outgoing, members))
                 self._line, self._seated = self._seat(chain.newest), chain
                 self._dissent = _no_dissent(chain, self._line)
+                self.preferred = self._line[0] if self._line[0].member in self._listed else None
+            if self.preferred and self._absence.ends(self.preferred):
+                self._line.sort(key=lambda it: it is not self.preferred)
             return list(self._line)
 
     def demote(self, connection: Connection) -> None:
@@ -90,6 +99,8 @@ class Roster:
             if connection in self._line:
                 self._line.remove(connection)
                 self._line.append(connection)
+            if connection is self.preferred:
+                self._absence.begin()
 
     def canvass(self, ask: Callable[[Connection], T], wanted: int = 1) -> Iterator[T]:
         """Yields answers for as long as the caller wants more, asking as few as will do.

@@ -13,7 +13,10 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Which validators are asked in each epoch, and in what order. Whoever fails goes to the back. */
+/**
+ * Which validators are asked in each epoch, and in what order. Whoever fails goes to the back. Only
+ * the first that the caller has listed comes back by itself.
+ */
 final class Roster {
   /** Handovers are large, so one validator is asked at a time. After this long others are too. */
   private static final long PATIENCE_MS = 500;
@@ -29,6 +32,8 @@ final class Roster {
   private final Options options;
   private final Map<Address, Endpoint> listed = new LinkedHashMap<>();
   private List<Connection> line = new ArrayList<>();
+  private final Absence absence = new Absence();
+  private Connection preferred;
   private Committee seated;
   private Dissent dissent;
 
@@ -68,6 +73,11 @@ final class Roster {
       line = lineOf(chain);
       seated = chain.newest();
       dissent = new Dissent(seated, line.size());
+      preferred = listed.containsKey(line.get(0).member()) ? line.get(0) : null;
+    }
+    if (preferred != null && absence.ends(preferred, threads)) {
+      line.remove(preferred);
+      line.add(0, preferred);
     }
     return new ArrayList<>(line);
   }
@@ -91,6 +101,9 @@ final class Roster {
   synchronized void demote(Connection connection) {
     if (line.remove(connection)) {
       line.add(connection);
+    }
+    if (connection == preferred) {
+      absence.begin();
     }
   }
 

@@ -122,6 +122,28 @@ class PressureTest extends NetworkTest {
   }
 
   @Test
+  void aClientComesBackToItsPreferredValidator() throws Exception {
+    Endpoint real = network.genesis.endpoints().get(0);
+    var calls = new AtomicInteger();
+    BiConsumer<String, ObjectNode> behindOnce =
+        (path, said) -> {
+          if (path.equals("transfers") && calls.getAndIncrement() == 0) {
+            said.putArray("answers").addObject().putObject("refusal").put("reason", "behind");
+          }
+        };
+    try (var home = new Liar(real, behindOnce)) {
+      var endpoints = List.of(new Endpoint(real.member(), home.url()));
+      var all = new Options(endpoints, false, List.of(), null, Duration.ofSeconds(30));
+      try (var paying = new Client(Epochs.open(network.genesis, null, null), all)) {
+        for (long giveUpAtMs = Pressure.clockMs() + 60_000; calls.get() < 2; Thread.sleep(100)) {
+          assertTrue(Pressure.clockMs() < giveUpAtMs);
+          assertTrue(paying.submit(aliceToBob(1)).isApplied());
+        }
+      }
+    }
+  }
+
+  @Test
   void repeatsWaitOnceTheirBudgetIsSpent() {
     var pressure = new Pressure();
     assertEquals(0, pressure.spendRepeat());
