@@ -49,6 +49,8 @@ struct Account {
     banned_until: Uptime,
     /// When its last push came, if that was late.
     late_at: Option<Uptime>,
+    /// When its last push came, and how long that had waited on its way.
+    last_push: (Uptime, Duration),
     /// The least age at which a push has come. It holds the difference between our clocks.
     least_age: Duration,
 }
@@ -64,6 +66,7 @@ impl Intake {
             connected_at: never,
             banned_until: Uptime(0),
             late_at: None,
+            last_push: Default::default(),
             least_age: Duration::MAX,
         };
         let own_rooms_bytes = limits.config.intake_bytes / 4;
@@ -128,12 +131,24 @@ impl Intake {
     /// Notes whether a push has waited on its way, which takes half of `round_trip` (D2).
     pub fn note_arrival(&mut self, step: &Step, header: &BatchHeader, round_trip: Duration) {
         let age = step.clocks.ledger.since(header.not_before);
-        let Account { late_at, least_age, .. } = &mut self.authors[header.author.as_usize()];
+        let Account { late_at, least_age, last_push, .. } =
+            &mut self.authors[header.author.as_usize()];
         *least_age = age.min(*least_age);
+        *last_push = (step.now, age.saturating_sub(round_trip.max(*least_age)));
         let is_late = age > round_trip.max(*least_age) + step.limits.patience();
         self.late_authors =
             self.late_authors + usize::from(is_late) - usize::from(late_at.is_some());
         *late_at = is_late.then_some(step.now);
+    }
+
+    /// How long the last pushes of half of the live authors had waited on their way. That is more
+    /// than f, so liars cannot raise it.
+    pub fn lateness(&self, now: Uptime, limits: &Limits) -> Duration {
+        let (is_recent, half) = (|at| now < at + limits.horizon, limits.live_authors / 2);
+        let pushes = self.authors.iter().map(|it| it.last_push).filter(|&(at, _)| is_recent(at));
+        let mut all: Vec<_> = pushes.map(|(_, lateness)| lateness).collect();
+        all.sort_unstable();
+        all.into_iter().nth_back(half).unwrap_or_default()
     }
 
     /// How many authors' last pushes were late.

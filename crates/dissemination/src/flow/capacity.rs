@@ -22,7 +22,7 @@ pub(crate) struct Capacity {
     /// What was executed, and for how many seconds work queued, in the latest periods of an overload.
     /// Execution comes in waves, and windows that followed each would make the next one higher.
     overload: (f64, f64),
-    observed_at: Uptime,
+    pub observed_at: Uptime,
     /// From when work queues, unless some of it finishes first.
     queues_from: Uptime,
 }

@@ -13,6 +13,7 @@ use crate::{Grant, Room};
 #[derive(Default)]
 pub(super) struct Waits {
     pub is_execution_late: bool,
+    pub execution_lag: Duration,
     /// Until when our own clients' transfers count as late for their checks.
     pub admission_late_until: Uptime,
     /// When no work will have queued for a period.
@@ -42,11 +43,19 @@ impl Dissemination {
     /// Says how far apart the dates are of the blocks that wait for the executor. Blocks that wait
     /// for a batch do not count, since liars can cause that.
     pub fn set_execution_lag(&mut self, now: Uptime, lag: Duration) {
+        self.waits.execution_lag = lag;
         let is_late = lag > self.limits.patience();
         if std::mem::replace(&mut self.waits.is_execution_late, is_late) != is_late {
             self.capacity.observe(now);
             self.note_queueing(now);
         }
+    }
+
+    /// How long peers' batches wait here: on their way in, and for a check, a write and the executor.
+    pub fn wait(&self, now: Uptime) -> Duration {
+        let oldest = [self.intake.oldest_check(), self.writes.oldest()].into_iter().flatten();
+        let inside: Duration = oldest.map(|since| now.since(since)).sum();
+        self.intake.lateness(now, &self.limits) + inside + self.waits.execution_lag
     }
 
     /// What this validator is taken to carry, for the next epoch to start from.

@@ -65,6 +65,10 @@ pub struct Status {
     pub handed_off_bytes: u64,
     /// What this validator has found that it can carry.
     pub capacity_bytes_per_s: u64,
+    /// See [`Dissemination::wait`].
+    pub wait: Duration,
+    /// The window that it gives each author.
+    pub window_bytes: u64,
     /// The window that a quorum gives it.
     pub granted_bytes: u64,
     /// Peers' batches that wait for their check or are in it.
@@ -359,6 +363,8 @@ impl Dissemination {
             in_flight_bytes: self.author.in_flight_bytes(),
             handed_off_bytes: self.author.hand_off.unexecuted_bytes(),
             capacity_bytes_per_s: self.capacity.bytes_per_s(),
+            wait: self.wait(self.capacity.observed_at),
+            window_bytes: self.grant().window_bytes,
             granted_bytes: self.author.grants.window_bytes(),
             intake_bytes: self.intake.bytes(),
             wanted_batches: self.fetcher.len(),

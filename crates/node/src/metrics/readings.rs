@@ -129,6 +129,13 @@ impl Readings {
         page.gauge("handed_off_bytes", "With other authors.", batches.handed_off_bytes as f64)?;
         let capacity = batches.capacity_bytes_per_s as f64;
         page.gauge("capacity_bytes_per_second", "What this validator can carry.", capacity)?;
+        let wait_s = batches.wait.as_secs_f64();
+        page.gauge("batch_wait_seconds", "How long peers' batches wait here.", wait_s)?;
+        page.gauge(
+            "window_bytes",
+            "The window that it gives each author.",
+            batches.window_bytes as f64,
+        )?;
         page.gauge(
             "granted_bytes",
             "The window that a quorum gives it.",
