@@ -259,6 +259,24 @@ def test_a_rejection_that_a_loss_has_undone_is_not_paid(start):
         for_each_sdk(localnet, after)
 
 
+def test_nor_is_an_order_that_met_a_payment_which_a_loss_has_undone(start):
+    def before(payer):
+        assert [payer.pay("K", 100), payer.pay("K", 200)] == ["applied", "referenceinuse"]
+        assert payer.pay("K", 100) == "applied"
+
+    def after(payer):
+        assert [payer.pay("K", 200), payer.pay("K", 100)] == ["referenceinuse"] * 2
+        assert payer.pay("K", 200, outbox=f"{payer.sdk}-rival") == "referenceinuse"
+        assert payer.paid("K") == 0
+
+    with start() as localnet:
+        for_each_sdk(localnet, before)
+        os.kill(localnet.processes[0], signal.SIGKILL)
+    accept_loss(localnet)
+    with start() as localnet:
+        for_each_sdk(localnet, after)
+
+
 def exit_code(localnet, words):
     return subprocess.run([BINARY, *words.split()], cwd=localnet.folder).returncode
 

@@ -23,7 +23,8 @@ impl Answer {
     fn repeat(&self, folder: &Folder, outbox: &str) {
         let finished = folder.run(&format!("--json {} --outbox {outbox}", self.command));
         if self.outcome.is_null() {
-            return finished.assert_fails_with(&format!("{} was rejected before", self.id));
+            return finished
+                .assert_fails_with(&format!("{} used up the reference before", self.id));
         }
         let verdict = finished.json(self.code);
         let outcome = &verdict["receipt"]["inclusion"]["entry"]["outcome"];

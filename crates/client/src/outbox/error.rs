@@ -16,9 +16,9 @@ pub enum OutboxError {
     /// Final: this note has used up the reference, and nothing was paid.
     #[error("this reference was cancelled by transfer {0}; a payment needs a new reference")]
     Cancelled(TransferId),
-    /// Final: this transfer was called rejected, and an accepted loss has undone its receipt.
+    /// Final: a caller has heard a "no" because of this transfer, and an accepted loss has undone its receipt.
     #[error(
-        "transfer {0} was rejected before the members accepted a loss; it needs a new reference"
+        "transfer {0} used up the reference before the members accepted a loss; this needs a new reference"
     )]
     Undone(TransferId),
     /// This order was rejected in a way that leaves the reference free. Correct the cause, and call

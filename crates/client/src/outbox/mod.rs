@@ -198,8 +198,15 @@ impl Outbox {
         moment: Instant,
     ) -> Result<Option<Used>, OutboxError> {
         let wallets = &self.wallets(wallets.iter().copied());
-        let query =
-            Query { key, wallets, moment, is_strict: true, heeds_folder: true, at_hand: None };
+        let query = Query {
+            key,
+            wallets,
+            moment,
+            is_strict: true,
+            heeds_folder: true,
+            order: None,
+            at_hand: None,
+        };
         let Found::Used(used) = self.search(query, self.read_timeout()).await? else {
             return Ok(None);
         };
@@ -220,7 +227,7 @@ impl Outbox {
             // A stranger's transfer leaves no file.
             if is_entered && wallet.has_paid_here() {
                 wallet.told.load().await?;
-                search::tell(&used, claim.key, &[wallet]).await?;
+                search::tell(&used, claim.key, None, &[wallet]).await?;
             }
         }
         Ok(())

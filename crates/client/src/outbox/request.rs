@@ -129,7 +129,7 @@ impl<'a> Request<'a> {
                 Ok(receipt) if receipt.entry().outcome == Outcome::Applied => {
                     let (used, claiming) =
                         (Used::Settled(sent, receipt), &self.wallets[..self.claimants.len()]);
-                    tell(&used, self.order.reference, claiming).await?;
+                    tell(&used, self.order.reference, None, claiming).await?;
                     return Ok(OutboxAnswer::Used(used));
                 }
                 unknown @ Err(SubmitError::Unknown(_)) => {
@@ -157,7 +157,15 @@ impl<'a> Request<'a> {
     fn query(&self, is_strict: bool) -> Query<'_> {
         let Self { wallets, heeds_folder, .. } = self;
         let (key, moment) = (self.order.reference, Instant::now());
-        Query { key, wallets, moment, is_strict, heeds_folder: *heeds_folder, at_hand: None }
+        Query {
+            key,
+            wallets,
+            moment,
+            is_strict,
+            heeds_folder: *heeds_folder,
+            order: Some(&self.order),
+            at_hand: None,
+        }
     }
 
     async fn draft(&self, heads: &[Head]) -> Result<Transfer, OutboxError> {

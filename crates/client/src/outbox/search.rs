@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::{Head, Receipt, Reference, Transfer, Verified};
+use tidewater_protocol::{Head, Order, Receipt, Reference, Transfer, Verified};
 
 use super::used::Used;
 use super::wallet::{Kept, Wallet};
@@ -24,6 +24,8 @@ pub(super) struct Query<'a> {
     pub is_strict: bool,
     /// Whether the folder's answers count. They do not for the note that is to carry one over.
     pub heeds_folder: bool,
+    /// The order that is to be answered. Another's payment is a final "no" to it.
+    pub order: Option<&'a Order>,
     /// A transfer whose record need not be read.
     pub at_hand: Option<(&'a Transfer, &'a Verified<Receipt>)>,
 }
@@ -47,7 +49,7 @@ impl Outbox {
             match search_once(&self.client, &query).await {
                 Ok((Found::Used(used), _)) if !used.is_paid() && !query.is_strict => {}
                 Ok((Found::Used(used), wallets)) => {
-                    Box::pin(tell(&used, query.key, &wallets)).await?;
+                    Box::pin(tell(&used, query.key, query.order, &wallets)).await?;
                     return Ok(Found::Used(used));
                 }
                 Ok((free, _)) => return Ok(free),
@@ -65,9 +67,11 @@ impl Outbox {
 pub(super) async fn tell(
     used: &Used,
     key: Reference,
+    order: Option<&Order>,
     wallets: &[Arc<Wallet>],
 ) -> Result<(), OutboxError> {
-    for wallet in wallets.iter().filter(|_| used.is_final_no()) {
+    let is_no = used.is_final_no() || order.is_some_and(|it| used.conflicts_with(it));
+    for wallet in wallets.iter().filter(|_| is_no) {
         wallet.told.add(vec![(key, used.id())]).await?;
     }
     Ok(())

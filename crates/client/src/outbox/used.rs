@@ -24,7 +24,7 @@ const VETO_MEMO: &[u8] = b"rejected before version 6";
 pub enum Used {
     /// A payment that was applied or rejected, or a note.
     Settled(Transfer, Verified<Receipt>),
-    /// A rejection or a note that somebody has heard of, and that an accepted loss has undone.
+    /// The cause of a "no" that somebody has heard, that an accepted loss has undone.
     Undone(TransferId),
 }
 
@@ -53,6 +53,11 @@ impl Used {
     /// Whether the order has its contents.
     pub fn is_repeat(&self, order: &Order) -> bool {
         matches!(self, Self::Settled(it, _) if repeats(it, order.action.clone(), order.deadline, &order.memo))
+    }
+
+    /// Whether it keeps this other order from ever being paid. A note loses nothing by a payment.
+    pub(super) fn conflicts_with(&self, order: &Order) -> bool {
+        order.action != Action::Note && !self.is_repeat(order)
     }
 
     /// Whether a caller that hears of it may pay anew under another key.

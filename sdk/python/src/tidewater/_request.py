@@ -101,9 +101,11 @@ class Request:
     def _tell(self, used: Used) -> Used | NoReceipt:
         """An accepted loss can undo a "no", so the folder has it before the caller does."""
         key = self.order.reference
+        # Another's payment is a "no" too, but not to a note.
+        is_no = not used.is_paid or used.conflicts_with(self.order)
         try:
             for payer in self.payers:
-                if not used.is_paid and payer.wallet not in self._heads:
+                if is_no and payer.wallet not in self._heads:
                     payer.told.add({key: used.id})
         except OSError as error:
             return self.unknown(error)

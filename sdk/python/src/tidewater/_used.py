@@ -19,15 +19,18 @@ _CARRIED = re.compile(rb"carried ([0-9a-f]{64})")
 class Used(NamedTuple):
     id: bytes
     record: Record | None
-    """It is missing if a caller has heard of a rejection that an accepted loss has undone."""
+    """It is missing if a caller has heard a "no", and an accepted loss has undone its cause."""
 
     @property
     def is_paid(self) -> bool:
         return bool(self.record and self.record.paid)
 
     def undone(self) -> ReferenceInUse:
-        why = "it was rejected before the members accepted a loss; use a new reference"
+        why = "it was used up before the members accepted a loss; use a new reference"
         return ReferenceInUse(self.id, why)
+
+    def conflicts_with(self, order: Order) -> bool:
+        return not isinstance(order.action, Note) and isinstance(self.answer(order), NoReceipt)
 
     def answer(self, repeat: Order) -> Receipt | NoReceipt:
         if not self.record:

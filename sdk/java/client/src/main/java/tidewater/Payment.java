@@ -52,7 +52,8 @@ final class Payment {
   private Result last;
   private Exception failure;
 
-  private record Hit(Reference key, Found found) {}
+  /** It has no book if the key is that of the hold which the order would end. */
+  private record Hit(Reference key, Found found, Optional<Book> book) {}
 
   /** The transfer that has used up one of the keys. */
   record Answer(Reference key, Use use) {}
@@ -124,10 +125,16 @@ final class Payment {
     Answer answer = await(group);
     Use use = answer.use;
     if (use.record().isEmpty()) {
-      String why = "it was rejected before the members accepted a loss; use a new reference";
+      String why = "it was used up before the members accepted a loss; use a new reference";
       throw new NoReceiptException.ReferenceInUse(use.id(), why);
     } else if (answer.key.equals(order.reference()) && Repeats.isRepeat(order, use.record().get().transfer().order())) {
       return use.record().get().receipt();
+    }
+    // Another's payment is a "no" too, which must outlast an accepted loss.
+    for (Hit hit : hits) {
+      if (hit.key.equals(answer.key) && hit.book.isPresent()) {
+        hit.book.get().told.add(Map.of(hit.key, use.id().bytes()));
+      }
     }
     throw use.isNote() ? new NoReceiptException.Cancelled(use.id()) : new NoReceiptException.ReferenceInUse(use.id());
   }
@@ -200,7 +207,7 @@ final class Payment {
       var hold = client.reads.logged(it.hold().bytes());
       LogRecord placed = hold.orElseThrow(() -> new UnavailableException("no validator shows the hold " + it.hold()));
       if (placed.transfer().order().reference().equals(order.reference())) {
-        return List.of(new Hit(order.reference(), () -> new Use(placed)));
+        return List.of(new Hit(order.reference(), () -> new Use(placed), Optional.empty()));
       }
     }
     return List.of();
@@ -217,7 +224,7 @@ final class Payment {
         claims.add(new Claim(book.wallet, search.head(), key));
         var entry = Optional.ofNullable(search.used().get(key));
         if (entry.isPresent() || !isCarrying) {
-          book.found(key, entry, Optional.ofNullable(last).flatMap(Result::record)).ifPresent(it -> found.add(new Hit(key, it)));
+          book.found(key, entry, Optional.ofNullable(last).flatMap(Result::record)).ifPresent(it -> found.add(new Hit(key, it, Optional.of(book))));
         }
       }
     }
