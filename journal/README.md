@@ -43,6 +43,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [One machine: a billion accounts hold, a hundred validators do not](a-billion-on-one-machine.md)
 - [What chunks, early archiving and the signer cost together](cost-of-losing-nothing.md)
 - [Trying what an operator is given](running-it-for-real.md)
+- [Showing operators a slow member](seeing-a-slow-member.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
 
 ## Dissemination
