@@ -752,3 +752,4 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [books-15: the gateway rejected a copy, and then paid its twin](books-15-a-rejected-copy-and-its-twin.md)
 - [books-16: gateways without a common book both paid](books-16-gateways-without-a-common-book.md)
 - [conflict-1: an order that was told "conflict" was paid after a loss](conflict-1-a-conflict-that-a-loss-undid.md)
+- [twins-1: the gateway rejected copies of debts that were paid](twins-1-rejections-of-paid-debts.md)

@@ -44,6 +44,15 @@ final class Marks implements Batch.Starter<Reference> {
     return false;
   }
 
+  boolean areNoted(Copy copy) throws IOException, InterruptedException {
+    for (Reference mark : of(copy).toList()) {
+      if (books.search(mark).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** The same statuses, but a rejection is pending while one of its marks cannot be noted. */
   List<Status> note(Batch batch, List<Copy> copies, List<Status> statuses) throws InterruptedException {
     List<List<Reference>> owed =
@@ -68,7 +77,12 @@ final class Marks implements Batch.Starter<Reference> {
       };
     }
     Order note = bank.payer().note(mark, Bytes.EMPTY);
-    Outbox.Started started = group.add(note, books.keysBeside(mark, List.of()), bank.payer()::signAlone);
+    // After a loss it would come too late: the rejection is undone, and a twin may be paid.
+    Outbox.Started started =
+        group.add(note, books.keysBeside(mark, List.of()), it -> {
+          books.checkNoLoss();
+          return bank.payer().signAlone(it);
+        });
     return () -> {
       try {
         started.await();

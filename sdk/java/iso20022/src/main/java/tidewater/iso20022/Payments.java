@@ -136,6 +136,9 @@ final class Payments implements Batch.Starter<Payments.Item> {
 
   private Settlement attempt(Item item, Outbox.Group group) throws NoReceiptException, IOException, InterruptedException {
     Copy copy = item.copy;
+    if (copy.references().size() > 1) {
+      return Settlement.ended(Status.pending("it has several UETRs, and each could be paid; give it one"));
+    }
     Optional<Instant> until = notices.until();
     for (String reference : copy.references()) {
       Optional<Book.Found> used = books.search(Reference.of(reference));
@@ -146,8 +149,6 @@ final class Payments implements Batch.Starter<Payments.Item> {
     Plan plan = planFor(item);
     if (plan.delay != null) {
       return Settlement.ended(Status.pending(plan.delay));
-    } else if (copy.references().size() > 1) {
-      return Settlement.ended(Status.pending("it has several UETRs, and each could still be paid; give it one"));
     } else if (until.isEmpty()) {
       // The other wallets' books are read again for the notice, and may have its key by then.
       notices.give();
@@ -236,10 +237,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
     if (noted.isEmpty()) {
       return reject(copy, key, refusal, notices.give(), group);
     }
-    return () -> {
-      noted.get().await();
-      return Status.rejected(refusal);
-    };
+    return () -> noted.get().await().record().isPresent() || marks.areNoted(copy) ? Status.rejected(refusal) : Status.pending(Refusal.MAY_REPEAT);
   }
 
   private String asideKeyOf(Copy copy) {
@@ -253,10 +251,9 @@ final class Payments implements Batch.Starter<Payments.Item> {
   /** The status of a transaction whose key this transfer has used up. */
   private Status judge(Item item, Book.Use use) throws NoReceiptException, IOException, InterruptedException {
     Copy copy = item.copy;
-    if (copy.reference().isEmpty()) {
-      return Status.rejected(Refusal.UETR_IN_USE);
-    } else if (use.record().isEmpty()) {
-      return Status.rejected(Refusal.REJECTED_BEFORE);
+    if (use.record().isEmpty()) {
+      // The loss has taken its aliases away, so a twin may have been paid since.
+      return alone(own -> rejectAside(copy, Refusal.REJECTED_BEFORE, own)).await();
     }
     LogRecord holder = use.record().get();
     Order order = holder.transfer().order();
@@ -273,9 +270,11 @@ final class Payments implements Batch.Starter<Payments.Item> {
       Optional<String> doubt = likeness.doubt(copy, order);
       if (doubt.isPresent()) {
         return Status.pending(doubt.get());
+      } else if (item.fault != null) {
+        return Status.pending("its UETR is paid, and it is too damaged to compare: " + item.fault);
       }
     }
-    return item.fault != null ? Status.rejected(Refusal.UETR_IN_USE) : alone(own -> rejectAside(copy, Refusal.UETR_IN_USE, own)).await();
+    return alone(own -> rejectAside(copy, Refusal.UETR_IN_USE, own)).await();
   }
 
   private static Status statusOf(Receipt payment) {

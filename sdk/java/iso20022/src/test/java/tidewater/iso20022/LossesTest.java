@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidewater.Order;
+import tidewater.Outbox;
+import tidewater.Reference;
 import tidewater.Setting;
 
 /** The members accept the loss of all that a gateway has done. */
@@ -79,6 +81,17 @@ class LossesTest extends GatewayFixture {
     assertEquals(List.of("ACSC NARR"), run("17.05", second));
     assertEquals(List.of("PDNG NARR"), run("17.05", List.of(withIds("WAGES", ""))));
     assertEquals(25_00, dollars());
+  }
+
+  /** The folder has the rejection, and the run has ended before its marks. */
+  @Test
+  void aRejectionWithoutMarksIsNotToldOnceItsTwinIsPaid() throws Exception {
+    var bare = List.of(withIds("A", ""));
+    var key = Reference.of(Instruction.of(parts(bare).get(0)).uetr());
+    new Outbox(client, folder.resolve("kept")).cancel(alice, key);
+    acceptLoss(30);
+    assertEquals(List.of("ACSC NARR"), run("17.05\noutbox = kept", List.of(withIds("A", uetr()))));
+    assertEquals(List.of("PDNG NARR"), run("17.05\noutbox = kept", bare));
   }
 
   @Test
