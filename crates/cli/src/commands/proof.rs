@@ -121,7 +121,8 @@ impl Verify {
         let mut verdict = proof.clone().verify(&epochs);
         let has_retired =
             matches!(verdict, Err(ProofError::Receipt(ReceiptError::NeedsRenewal(_))));
-        if has_retired && self.received.zip(end).is_some_and(|(received, end)| received <= end) {
+        let came_in_time = self.received.zip(end).is_some_and(|(received, end)| received <= end);
+        if has_retired && came_in_time {
             let then = SavedHandovers::up_to(&epochs, proof.epoch());
             epochs = Epochs::assume(epochs.first().clone(), then.handovers);
             verdict = proof.clone().verify(&epochs);
@@ -138,6 +139,10 @@ impl Verify {
                     Some(end) => format!("it counts only if it came by {}, so ", dates::exact(end)),
                     None => "if you had the file by then, give --received, or else ".into(),
                 }
+            ),
+            // Its signers had not retired yet, so they have signed a branch that was given up.
+            Err(ProofError::Receipt(ReceiptError::EndedEpoch(epoch))) if came_in_time => bail!(
+                "cannot verify it: epoch {epoch} has ended without its blocks, as after an accepted loss; ask for a new proof"
             ),
             Err(why) => forged(why.to_string()),
         }
