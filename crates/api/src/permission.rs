@@ -1,7 +1,7 @@
 //! Who may read what.
 //!
 //! Anybody may submit, ask about an id, and read what verifying an answer takes. A wallet's data
-//! takes its own [`Pass`] or a member's, and the log takes a member's.
+//! takes its own [`Pass`], a currency's or a member's, and the log takes a member's.
 
 use std::net::IpAddr;
 use std::sync::OnceLock;
@@ -21,8 +21,10 @@ use crate::{ApiConfig, Backend, Caller, Unavailable};
 pub(crate) enum Subject {
     /// Records, blocks or batches of all wallets.
     Log,
-    /// A wallet's balances, movements or settings.
+    /// A wallet's settings or book.
     Wallet(WalletId),
+    /// Its balance or its movements in one currency.
+    Account(WalletId, Currency),
     /// Whether this account is frozen. Its issuer needs that to freeze it.
     Freeze(WalletId, Currency),
 }
@@ -38,7 +40,7 @@ pub(crate) enum Denial {
     Invalid,
     #[error("the pass has expired; make a new one with `tidewater pass`")]
     Expired,
-    #[error("the pass opens only one wallet, and this takes a member's")]
+    #[error("the pass opens only one wallet or currency, and this takes a member's")]
     TooNarrow,
     #[error("the key that signed the pass is not a present key of that wallet or of a member")]
     WrongKey,
@@ -107,7 +109,7 @@ impl Permission {
         caller: &Caller,
     ) -> Result<(), CallError> {
         // No account can have such an id. Clients read its balance to learn the ledger's time (K7).
-        let is_nobodys = matches!(subject, Subject::Wallet(wallet) if wallet.is_weak());
+        let is_nobodys = matches!(subject, Subject::Wallet(wallet) | Subject::Account(wallet, _) if wallet.is_weak());
         let committee = backend.committee();
         if is_nobodys || caller.has_credential() || self.openness.holds(committee.configuration()) {
             return Ok(());
@@ -124,23 +126,37 @@ impl Permission {
             None => pass.signer(committee.network()),
         });
         let key = key.ok_or(Denial::Invalid)?;
-        let is_right_key = match pass.scope() {
-            Scope::Ledger => {
-                let is_members = || {
-                    (backend.governance().configuration().validators.iter())
-                        .any(|member| member.governance_key == key || member.link_key.0 == key.0)
-                };
-                is_members()
-                    || backend.confirm_current(backend.now()).await.map(|()| is_members())?
+        let is_members = || {
+            (backend.governance().configuration().validators.iter())
+                .any(|member| member.governance_key == key || member.link_key.0 == key.0)
+        };
+        let issuer_of = |currency| committee.currency(currency).map(|it| it.issuer);
+        let (may_be_members, wallet) = match (pass.scope(), subject) {
+            (Scope::Ledger, _) => (true, None),
+            (
+                Scope::Wallet(wallet),
+                Subject::Wallet(owner) | Subject::Account(owner, _) | Subject::Freeze(owner, _),
+            ) if owner == wallet => (false, Some(wallet)),
+            (Scope::Wallet(wallet), Subject::Freeze(_, code))
+                if issuer_of(code) == Some(wallet) =>
+            {
+                (false, Some(wallet))
             }
-            Scope::Wallet(wallet) => {
-                let issues = |code| committee.currency(code).is_some_and(|it| it.issuer == wallet);
-                match subject {
-                    Subject::Wallet(owner) | Subject::Freeze(owner, _) if owner == wallet => {}
-                    Subject::Freeze(_, currency) if issues(currency) => {}
-                    _ => return Err(Denial::TooNarrow.into()),
-                }
-                backend.is_present_key(caller, Signatory { wallet, key }).await?
+            (Scope::Currency(opened), Subject::Account(_, code) | Subject::Freeze(_, code))
+                if code == opened =>
+            {
+                (true, issuer_of(code))
+            }
+            _ => return Err(Denial::TooNarrow.into()),
+        };
+        let is_right_key = match wallet {
+            _ if may_be_members && is_members() => true,
+            Some(wallet) if backend.is_present_key(caller, Signatory { wallet, key }).await? => {
+                true
+            }
+            _ => {
+                may_be_members
+                    && backend.confirm_current(backend.now()).await.map(|()| is_members())?
             }
         };
         if is_right_key { Ok(()) } else { Err(Denial::WrongKey.into()) }

@@ -57,6 +57,7 @@ pub fn action(committee: &Committee, transfer: &Transfer) -> Vec<String> {
             return paid.map(|it| format!("settle hold {hold} with {}", leg(it))).collect();
         }
         Ok(Action::Release { hold, .. }) => format!("release hold {hold}"),
+        Ok(Action::Seize { leg: it }) => format!("seize {}", leg(it)),
         Ok(Action::Note) => "use up its keys without paying".into(),
         Ok(Action::Freeze { wallet, currency, frozen, .. }) => {
             format!("{} the {currency} account of {wallet}", if frozen { "freeze" } else { "thaw" })

@@ -104,6 +104,18 @@ impl Client {
             .order_for(vec![issuer], Action::Freeze { wallet, currency, sequence, frozen })
             .await)
     }
+
+    /// An order by which a currency's issuer takes money from a frozen account, where the network allows that.
+    pub async fn seize(
+        &self,
+        issuer: Signatory,
+        wallet: WalletId,
+        currency: Currency,
+        amount: u64,
+    ) -> Order {
+        let leg = Leg { from: wallet, to: issuer.wallet, currency, amount };
+        self.order_for(vec![issuer], Action::Seize { leg }).await
+    }
 }
 
 /// The signing key, or the first of the policy up to its threshold.

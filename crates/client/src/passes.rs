@@ -58,7 +58,10 @@ impl Client {
     }
 
     pub(crate) fn has_pass_for(&self, wallet: WalletId) -> bool {
-        self.directory().passes.covering(&[wallet], self.network().committee().network()).is_some()
+        self.directory()
+            .passes
+            .covering(&[Scope::Wallet(wallet)], self.network().committee().network())
+            .is_some()
     }
 }
 
@@ -72,11 +75,11 @@ impl Network {
 }
 
 impl Validator {
-    /// A request with a member's pass, or else with that of the first of `wallets` that has one.
-    pub(crate) fn request_as<T>(&self, wallets: &[WalletId], message: T) -> Request<T> {
+    /// A request with a member's pass, or else with that of the first of `scopes` that has one.
+    pub(crate) fn request_as<T>(&self, scopes: &[Scope], message: T) -> Request<T> {
         let (mut request, committee) =
             (self.connection.request(message), self.connection.network.committee());
-        if let Some(pass) = self.connection.passes.covering(wallets, committee.network()) {
+        if let Some(pass) = self.connection.passes.covering(scopes, committee.network()) {
             // A caller may keep this validator while its member changes keys.
             let mut members = committee.configuration().validators.iter();
             let member = members.find(|it| it.governance_key == self.member);
@@ -118,11 +121,11 @@ impl Renewal {
 }
 
 impl Passes {
-    /// A member's pass, or else that of the first of `wallets` that has one. An expired one comes
+    /// A member's pass, or else that of the first of `scopes` that has one. An expired one comes
     /// last, and is shown only so that the refusal names the cause.
-    pub fn covering(&self, wallets: &[WalletId], network: NetworkId) -> Option<Pass> {
+    pub fn covering(&self, scopes: &[Scope], network: NetworkId) -> Option<Pass> {
         let now = Timestamp::from(SystemTime::now());
-        let scopes = [Scope::Ledger].into_iter().chain(wallets.iter().copied().map(Scope::Wallet));
+        let scopes = [Scope::Ledger].into_iter().chain(scopes.iter().copied());
         let held = scopes.filter_map(|scope| self.newest(scope, network, now));
         held.min_by_key(|pass| pass.expiry() < now)
     }

@@ -11,7 +11,7 @@ use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, DebitCount, Digest, Epoch, EpochShare, Expired,
     FreezeStatus, Governance, Height, LatestGovernance, LatestHeight, Outcome, Position,
-    ProvenResults, PublicKey, Receipt, Signed, Statement, Supply, Transfer, TransferId,
+    ProvenResults, PublicKey, Receipt, Scope, Signed, Statement, Supply, Transfer, TransferId,
     ValidatorIndex, ValidatorPublicKey, check_inclusions,
 };
 use tidewater_rpc::{
@@ -124,7 +124,9 @@ impl Validator {
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, ReadError> {
         let connection = &self.connection;
         let issuer = connection.network.committee().currency(query.currency).map(|it| it.issuer);
-        let readers = [query.wallet, issuer.filter(|_| query.freeze).unwrap_or(query.wallet)];
+        let freezer = issuer.filter(|_| query.freeze).unwrap_or(query.wallet);
+        let readers =
+            [Scope::Wallet(query.wallet), Scope::Currency(query.currency), Scope::Wallet(freezer)];
         let message = connection
             .call(connection.stub()?.get_balance(self.request_as(&readers, query.into())))
             .await?;
@@ -152,7 +154,11 @@ impl Validator {
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, ReadError> {
         let connection = &self.connection;
         let message = connection
-            .call(connection.stub()?.get_settings(self.request_as(&[query.wallet], query.into())))
+            .call(
+                connection
+                    .stub()?
+                    .get_settings(self.request_as(&[Scope::Wallet(query.wallet)], query.into())),
+            )
             .await?;
         let answer = SettingsAnswer::decode(&query, message)?;
         let height = answer.settings.height;
@@ -178,7 +184,7 @@ impl Validator {
     /// What it says the head of a wallet's book is.
     pub async fn book(&self, query: BookQuery) -> Result<BookAnswer, ReadError> {
         let connection = &self.connection;
-        let request = self.request_as(&[query.wallet], query.into());
+        let request = self.request_as(&[Scope::Wallet(query.wallet)], query.into());
         let answer = BookAnswer::decode(
             &query,
             connection.call(connection.stub()?.get_book(request)).await?,
@@ -193,14 +199,14 @@ impl Validator {
     /// A page of a wallet's book. Nothing in it is verified here: it must hash to a proven head.
     pub async fn book_entries(&self, query: BookEntriesQuery) -> Result<BookPage, ReadError> {
         let connection = &self.connection;
-        let request = self.request_as(&[query.wallet], query.into());
+        let request = self.request_as(&[Scope::Wallet(query.wallet)], query.into());
         Ok(connection.call(connection.stub()?.get_book_entries(request)).await?.try_into()?)
     }
 
     /// The records at the first few of these positions of a wallet's book.
     pub async fn records(&self, query: RecordsQuery) -> Result<Vec<LogRecord>, ReadError> {
         let connection = &self.connection;
-        let request = self.request_as(&[query.wallet], query.clone().into());
+        let request = self.request_as(&[Scope::Wallet(query.wallet)], query.clone().into());
         let page = connection.call(connection.stub()?.get_records(request)).await?;
         let mut records: Vec<LogRecord> = page.try_into()?;
         let positions = Vec::from_iter(records.iter().map(|it| it.position));
@@ -243,7 +249,10 @@ impl Validator {
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, ReadError> {
         let connection = &self.connection;
         let message = connection
-            .call(connection.stub()?.get_statement(self.request_as(&[query.wallet], query.into())))
+            .call(connection.stub()?.get_statement(self.request_as(
+                &[Scope::Wallet(query.wallet), Scope::Currency(query.currency)],
+                query.into(),
+            )))
             .await?;
         let mut page = StatementPage::try_from(message)?;
         check_length(page.records.len(), query.limit)?;

@@ -58,12 +58,14 @@ pub(crate) struct Movement {
 }
 
 /// A hold debits its payer, and a release credits it. A settlement is a release, and then a payment.
+/// With `seize`, the issuer has taken the money, and the reference is the issuer's.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Step {
     Hold,
     Settle,
     Release,
+    Seize,
 }
 
 /// A row of the database.
@@ -121,6 +123,7 @@ impl Entry {
                 Some(Action::Hold { .. }) => (Some(Step::Hold), Some(id)),
                 Some(Action::Settle { hold, .. }) => (Some(Step::Settle), Some(hold)),
                 Some(Action::Release { hold, .. }) => (Some(Step::Release), Some(hold)),
+                Some(Action::Seize { .. }) => (Some(Step::Seize), None),
                 _ => (None, None),
             };
             let held = action.iter().flat_map(Action::terms).flat_map(|terms| &terms.legs);

@@ -154,6 +154,9 @@ impl Body {
         match self {
             Self::Plain(leg, _) => std::slice::from_ref(leg),
             Self::Order { action, .. } if let Action::Pay { legs } = &**action => legs,
+            Self::Order { action, .. } if let Action::Seize { leg } = &**action => {
+                std::slice::from_ref(leg)
+            }
             Self::Order { action, .. } if let Some(terms) = action.terms() => &terms.legs,
             _ => &[],
         }

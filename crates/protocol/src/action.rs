@@ -114,6 +114,11 @@ pub enum Action {
     },
     /// Uses up the keys that its order claims, unpaid (B7).
     Note,
+    /// An issuer takes money from a frozen account, and so redeems it (E35).
+    Seize {
+        /// From that account to the issuer.
+        leg: Leg,
+    },
 }
 
 impl Leg {
@@ -215,6 +220,19 @@ impl Action {
             Self::Freeze { wallet, currency, .. } => {
                 check_strength([wallet])?;
                 check_sole_party(rules_of(currency, committee)?.issuer, signers, committee)
+            }
+            Self::Seize { leg } => {
+                leg.check(committee)?;
+                let issuer = rules_of(leg.currency, committee)?.issuer;
+                if !committee.configuration().issuer_seizes(leg.currency) {
+                    return Err(TransferError::Malformed("this currency allows no seizure"));
+                }
+                if leg.to != issuer || leg.from == issuer {
+                    return Err(TransferError::Malformed(
+                        "a seizure moves another's money to the issuer",
+                    ));
+                }
+                check_sole_party(issuer, signers, committee)
             }
             Self::Govern { .. } if claims.is_some() => {
                 Err(TransferError::Malformed("a governance entry has no claim and no text"))

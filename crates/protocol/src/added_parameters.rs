@@ -4,6 +4,7 @@
 //! are those of version 1.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{self, Read, Write};
 use std::ops::RangeInclusive;
 use std::str::FromStr;
@@ -11,11 +12,11 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::codec;
+use crate::{Currency, codec};
 
 /// A parameter that has a default. Keep these in the order of their names: lists are sorted by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(into = "&str", try_from = "String")]
+#[serde(into = "String", try_from = "String")]
 pub enum AddedParameter {
     /// A chunk is coded once it is so old (X2). Unless it is set, none ever is. From version 5.
     CodeAfterMs,
@@ -25,6 +26,10 @@ pub enum AddedParameter {
     CutIntervalMs,
     /// A cut ends at this weight: that of its transfers, 16 for a batch and 64 for a block.
     CutWeight,
+    /// If it is 1, only a credit from this currency's issuer opens an account in it (E34).
+    IssuerOpens(Currency),
+    /// If it is 1, this currency's issuer may take money from a frozen account (E35).
+    IssuerSeizes(Currency),
     /// In each currency, so many legs may be on hold. Version 3 does not know it.
     MaxHolds,
     /// In each currency, so many wallets may have settings, and so many accounts may have been frozen.
@@ -32,7 +37,7 @@ pub enum AddedParameter {
 }
 
 impl AddedParameter {
-    /// Every one.
+    /// Every one that names no currency.
     pub const ALL: [Self; 6] = [
         Self::CodeAfterMs,
         Self::CutBytes,
@@ -42,21 +47,21 @@ impl AddedParameter {
         Self::MaxSettings,
     ];
 
-    /// Its name in JSON and in bytes.
-    pub fn name(self) -> &'static str {
+    /// The currency that it is about, if only one.
+    pub fn currency(self) -> Option<Currency> {
         match self {
-            Self::CodeAfterMs => "code_after_ms",
-            Self::CutBytes => "cut_bytes",
-            Self::CutIntervalMs => "cut_interval_ms",
-            Self::CutWeight => "cut_weight",
-            Self::MaxHolds => "max_holds",
-            Self::MaxSettings => "max_settings",
+            Self::IssuerOpens(currency) | Self::IssuerSeizes(currency) => Some(currency),
+            _ => None,
         }
     }
 
     /// Its value unless it is set. This is part of the protocol, and can never change.
     pub fn default_value(self) -> u64 {
-        if self == Self::MaxHolds { 100_000 } else { *self.workable().end() }
+        match self {
+            Self::MaxHolds => 100_000,
+            Self::IssuerOpens(_) | Self::IssuerSeizes(_) => 0,
+            _ => *self.workable().end(),
+        }
     }
 
     /// What the ceremony and amendments may set. A test network may have less, but nobody more:
@@ -69,9 +74,26 @@ impl AddedParameter {
             // That leaves two of the ten minutes for copying the chunk to the archive.
             Self::CutIntervalMs => 10_000..=480_000,
             Self::CutWeight => 30_000..=500_000,
+            Self::IssuerOpens(_) | Self::IssuerSeizes(_) => 0..=1,
             Self::MaxHolds => 10_000..=10_000_000,
             // More than there can be accounts, so that there is no limit unless one is set.
             Self::MaxSettings => 10_000..=1 << 32,
+        }
+    }
+}
+
+/// Its name in JSON and in bytes.
+impl fmt::Display for AddedParameter {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::CodeAfterMs => write!(out, "code_after_ms"),
+            Self::CutBytes => write!(out, "cut_bytes"),
+            Self::CutIntervalMs => write!(out, "cut_interval_ms"),
+            Self::CutWeight => write!(out, "cut_weight"),
+            Self::IssuerOpens(currency) => write!(out, "issuer_opens_{currency}"),
+            Self::IssuerSeizes(currency) => write!(out, "issuer_seizes_{currency}"),
+            Self::MaxHolds => write!(out, "max_holds"),
+            Self::MaxSettings => write!(out, "max_settings"),
         }
     }
 }
@@ -85,7 +107,10 @@ impl FromStr for AddedParameter {
     type Err = UnknownParameter;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        let found = Self::ALL.into_iter().find(|it| it.name() == name);
+        let currency = name.rsplit('_').next().and_then(|code| code.parse().ok());
+        let powers =
+            currency.into_iter().flat_map(|it| [Self::IssuerOpens(it), Self::IssuerSeizes(it)]);
+        let found = Self::ALL.into_iter().chain(powers).find(|it| it.to_string() == name);
         found.ok_or_else(|| UnknownParameter(name.into()))
     }
 }
@@ -98,16 +123,17 @@ impl TryFrom<String> for AddedParameter {
     }
 }
 
-impl From<AddedParameter> for &str {
+impl From<AddedParameter> for String {
     fn from(parameter: AddedParameter) -> Self {
-        parameter.name()
+        parameter.to_string()
     }
 }
 
 pub(crate) type Added = BTreeMap<AddedParameter, u64>;
 
 pub(crate) fn write_list(added: &Added, writer: &mut impl Write) -> io::Result<()> {
-    let list: Vec<_> = added.iter().map(|(parameter, value)| (parameter.name(), value)).collect();
+    let list: Vec<_> =
+        added.iter().map(|(parameter, value)| (parameter.to_string(), value)).collect();
     BorshSerialize::serialize(&list, writer)
 }
 

@@ -45,10 +45,9 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
         let is_debited = |wallet| self.legs().any(|leg| leg.from == wallet);
         self.deadline().payer_count().is_some_and(|count| {
             let named = self.signers().take(count).filter(|signer| is_debited(signer.wallet));
-            let is_payment = !self.resolves() && self.legs().next().is_some();
             self.plain_leg().is_none()
                 && !self.needs_books()
-                && is_payment
+                && self.spends()
                 && named.count() == count
         })
     }
@@ -60,7 +59,7 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
             Some(count @ 1..) if self.claims_reference() => {
                 self.signers().take(count).any(|signer| signer.wallet == wallet)
             }
-            _ => !self.resolves() && self.legs().any(|leg| leg.from == wallet),
+            _ => self.spends() && self.legs().any(|leg| leg.from == wallet),
         }
     }
 }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::parameters::USUAL_MAX_SETTINGS;
 use crate::{
-    AddedParameter, Committee, CurrencyRules, FIRST_VERSION, GenesisError, Member, Parameters,
-    PublicKey, WalletId,
+    AddedParameter, Committee, Currency, CurrencyRules, FIRST_VERSION, GenesisError, Member,
+    Parameters, PublicKey, WalletId,
 };
 
 /// The most new accounts in all currencies together. The ledger numbers its accounts in 32 bits.
@@ -50,6 +50,16 @@ impl Configuration {
         self.currencies.iter().any(|rules| rules.issuer == wallet)
     }
 
+    /// Whether only a credit from the currency's issuer opens an account in it (E34).
+    pub fn issuer_opens(&self, currency: Currency) -> bool {
+        self.parameters.get(AddedParameter::IssuerOpens(currency)) == 1
+    }
+
+    /// Whether the currency's issuer may take money from a frozen account (E35).
+    pub fn issuer_seizes(&self, currency: Currency) -> bool {
+        self.parameters.get(AddedParameter::IssuerSeizes(currency)) == 1
+    }
+
     /// The most accounts that credits may ever open, in all currencies together (E20).
     pub fn most_new_accounts(&self) -> u64 {
         u64::from(self.parameters.account_limit()) * self.currencies.len() as u64
@@ -87,10 +97,17 @@ impl Configuration {
         self.parameters.check()?;
         let (members, currencies) = (self.validators.iter(), self.currencies.iter());
         let ed25519_keys = members.clone().flat_map(|it| [it.link_key.0, it.governance_key.0]);
+        let mut powers = self.parameters.added.keys().filter(|it| it.currency().is_some());
         let broken_rule = if !self.has_reached(FIRST_VERSION) {
             format!("the version must be at least {FIRST_VERSION}")
         } else if self.codes_history() && !self.rules().coding {
             "code_after_ms needs protocol version 5".into()
+        } else if let Some(power) = powers.clone().next().filter(|_| !self.rules().issuers_powers) {
+            format!("{power} needs protocol version 7")
+        } else if let Some(power) =
+            powers.find(|it| currencies.clone().all(|rules| Some(rules.currency) != it.currency()))
+        {
+            format!("{power} names a currency that the network does not carry")
         } else if !(1..=Committee::MAX_SIZE).contains(&members.len()) {
             format!("there must be from 1 to {} validators", Committee::MAX_SIZE)
         } else if !distinct(members.clone().map(|it| it.public_key)) || !distinct(ed25519_keys) {

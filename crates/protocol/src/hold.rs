@@ -108,6 +108,7 @@ impl Action {
         let back = held.clone().map(|&leg| Leg { from: WalletId::HELD, to: leg.from, ..leg });
         match self {
             Self::Pay { legs } => legs.clone(),
+            Self::Seize { leg } => vec![*leg],
             Self::Hold { .. } => held.map(|&leg| Leg { to: WalletId::HELD, ..leg }).collect(),
             Self::Release { .. } => back.collect(),
             Self::Settle { amounts, .. } => {

@@ -38,6 +38,7 @@ const GOVERN: u8 = 3;
 const HOLD: u8 = 4;
 const SETTLE: u8 = 5;
 const RELEASE: u8 = 6;
+const SEIZE: u8 = 8;
 pub(crate) const MAX_BYTES_WITHOUT_MEMO: usize = SIGNERS_AT
     + MAX_SIGNERS * (SIGNER_BYTES + SIGNATURE_BYTES)
     + LEGS_AT
@@ -187,6 +188,10 @@ impl Layout {
         matches!(bytes[self.action.clone()], [SETTLE | RELEASE, ..])
     }
 
+    pub fn seizes(&self, bytes: &[u8]) -> bool {
+        bytes[self.action.clone()].first() == Some(&SEIZE)
+    }
+
     /// How many legs its terms say that they have, if the action is a step of a hold.
     pub fn held_leg_count(&self, bytes: &[u8]) -> Option<usize> {
         let [HOLD..=RELEASE, count, ..] = bytes[self.action.clone()] else { return None };
@@ -221,10 +226,10 @@ impl Layout {
         bytes[self.claims.clone()].as_chunks().0
     }
 
-    /// The bytes of each leg. There are none unless the action is a payment.
+    /// The bytes of each leg. There are none unless the action is a payment or a seizure.
     pub fn legs<'a>(&self, bytes: &'a [u8]) -> &'a [[u8; Leg::BYTES]] {
-        match bytes[self.action.clone()].split_at_checked(LEGS_AT) {
-            Some(([PAY, ..], legs)) => legs.as_chunks().0,
+        match &bytes[self.action.clone()] {
+            [PAY, _, _, _, _, legs @ ..] | [SEIZE, legs @ ..] => legs.as_chunks().0,
             _ => &[],
         }
     }

@@ -79,11 +79,17 @@ pub enum Rejection {
     /// It claims a key with a head that its wallet's book has not had lately, or claims by its deadline although that book is open.
     #[error("the copy of the wallet's book is out of date; catch up, search it and sign again")]
     StaleBook = 21,
+    /// The credit would open an account, and in this currency only one from the issuer does.
+    #[error("the payee has no account, and in this currency only the issuer opens one")]
+    NotOpened = 22,
+    /// The account to be seized from is not frozen.
+    #[error("the account is not frozen")]
+    NotFrozen = 23,
 }
 
 impl Rejection {
     /// Every reason, in the order of their numbers.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 23] = [
         Self::InsufficientFunds,
         Self::Overflow,
         Self::BelowReserve,
@@ -105,6 +111,8 @@ impl Rejection {
         Self::TooManyHolds,
         Self::ApprovalRequired,
         Self::StaleBook,
+        Self::NotOpened,
+        Self::NotFrozen,
     ];
 }
 

@@ -85,7 +85,7 @@ pub struct Parameters {
 
 /// Each limit is a name, a value and its range.
 fn check_ranges(
-    limits: impl IntoIterator<Item = (&'static str, u64, RangeInclusive<u64>)>,
+    limits: impl IntoIterator<Item = (impl std::fmt::Display, u64, RangeInclusive<u64>)>,
 ) -> Result<(), String> {
     let broken = limits.into_iter().find(|(_, value, range)| !range.contains(value));
     broken.map_or(Ok(()), |(name, _, range)| {
@@ -290,10 +290,10 @@ impl Parameters {
         ];
         let added = AddedParameter::ALL.map(|it| {
             let (least, most) = it.workable().into_inner();
-            (it.name(), self.get(it), least.min(former.get(it))..=most)
+            (it, self.get(it), least.min(former.get(it))..=most)
         });
         self.check_fixed_ranges()?;
-        match check_ranges(ranges.into_iter().chain(added)).err() {
+        match check_ranges(ranges).and(check_ranges(added)).err() {
             Some(rule) => Err(rule),
             None if self.batch_spacing_for_blocks(size).as_millis()
                 > LONGEST_INTERVAL_MS.into() =>
@@ -334,12 +334,11 @@ impl Parameters {
 
     /// Refuses limits under which the network could not make progress.
     pub(crate) fn check(&self) -> Result<(), GenesisError> {
-        for (parameter, value) in &self.added {
-            let (name, most) = (parameter.name(), *parameter.workable().end());
-            if !(1..=most).contains(value) {
-                return Err(GenesisError::Invalid(format!("{name} must be from 1 to {most}")));
-            }
-        }
+        let added = self.added.iter().map(|(parameter, &value)| {
+            let (least, most) = parameter.workable().into_inner();
+            (parameter, value, least.min(1)..=most)
+        });
+        check_ranges(added).map_err(GenesisError::Invalid)?;
         let batch_bytes = self.max_batch_bytes as usize;
         let intervals_ms = [self.batch_interval_ms, self.block_interval_ms];
         let rules = [

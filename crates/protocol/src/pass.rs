@@ -9,8 +9,8 @@ use std::str::FromStr;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Approval, Document, Ed25519Signature, KeyProof, NetworkId, PublicKey, Timestamp, WalletId,
-    WalletKey, codec, verify_key_proofs,
+    Approval, Currency, Document, Ed25519Signature, KeyProof, NetworkId, PublicKey, Timestamp,
+    WalletId, WalletKey, codec, verify_key_proofs,
 };
 
 /// What a pass opens.
@@ -20,6 +20,8 @@ pub enum Scope {
     Ledger,
     /// One wallet's balances, settings and statements. One of its present keys signs it.
     Wallet(WalletId),
+    /// Every wallet's balances and statements in one currency. A member or its issuer signs it.
+    Currency(Currency),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -351,6 +351,16 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
         self.order().is_some_and(|order| order.resolves(&self.0))
     }
 
+    /// Whether an issuer takes money with it.
+    pub fn seizes(&self) -> bool {
+        self.order().is_some_and(|order| order.seizes(&self.0))
+    }
+
+    /// Whether it is a payment or places a hold, so that the wallets that it debits have given it.
+    pub fn spends(&self) -> bool {
+        !self.resolves() && !self.seizes() && self.legs().next().is_some()
+    }
+
     /// Whether it has a leg from or to this account.
     pub fn touches(&self, wallet: WalletId, currency: Currency) -> bool {
         self.legs().any(|leg| leg.touches(wallet, currency))

@@ -47,6 +47,8 @@ pub struct Rules {
     pub books: bool,
     /// Members tell each other which release they run.
     pub told_releases: bool,
+    /// A currency can let only its issuer open accounts (E34), and let it seize (E35).
+    pub issuers_powers: bool,
 }
 
 impl Rules {
@@ -75,6 +77,7 @@ impl Rules {
 
             books: version >= 7,
             told_releases: version >= 7,
+            issuers_powers: version >= 7,
         }
     }
 }
@@ -87,6 +90,7 @@ impl AddedParameter {
             Self::MaxSettings => 3,
             Self::MaxHolds => 4,
             Self::CodeAfterMs => 5,
+            Self::IssuerOpens(_) | Self::IssuerSeizes(_) => 7,
         }
     }
 }

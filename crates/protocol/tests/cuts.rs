@@ -60,7 +60,14 @@ fn z1_each_limit_ends_a_cut() {
 
 #[test]
 fn added_parameters_are_in_the_bytes_and_the_json_only_when_they_are_set() {
-    assert!(AddedParameter::ALL.is_sorted() && AddedParameter::ALL.map(|it| it.name()).is_sorted());
+    let mut all = AddedParameter::ALL.to_vec();
+    assert!(all.is_sorted());
+    for code in ["USD", "MXN"].map(|it| it.parse().unwrap()) {
+        all.extend([AddedParameter::IssuerOpens(code), AddedParameter::IssuerSeizes(code)]);
+    }
+    all.sort();
+    assert!(all.iter().map(ToString::to_string).is_sorted());
+    assert!(all.iter().all(|it| it.to_string().parse().ok() == Some(*it)));
     let usual = Parameters::for_committee_of(4);
     let small = usual.clone().with(CutWeight, 7).with(CutIntervalMs, 9);
     for (parameters, fields, size_bytes) in [(usual, 12, 68), (small, 14, 125)] {

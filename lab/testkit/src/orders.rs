@@ -1,4 +1,4 @@
-//! Random payments, changes and freezes. Most are ones that the ledger should apply, and the rest
+//! Random payments, changes, freezes and seizures. Most are ones that the ledger should apply, and the rest
 //! have a stale key or sequence number, or lack funds or consent.
 
 use rand::seq::IndexedRandom;
@@ -85,6 +85,13 @@ impl<R: Rng> Draw<'_, R> {
     fn freeze(&mut self, currency: Currency) -> (Signers, Action) {
         let wallet = self.target();
         let now = self.settings_of(wallet, currency);
+        if self.network.committee.configuration().issuer_seizes(currency)
+            && wallet != issuer_of(currency)
+            && self.random.random()
+        {
+            let leg = self.network.leg(wallet, issuer_of(currency), currency, self.pick(&AMOUNTS));
+            return (vec![self.signer(issuer_of(currency))], Action::Seize { leg });
+        }
         let sequence = now.freeze_sequence ^ u64::from(self.errs());
         let frozen = self.random.random_ratio(1, 3);
         (

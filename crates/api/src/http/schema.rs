@@ -70,6 +70,8 @@ pub enum Rejection {
     TooManyHolds,
     ApprovalRequired,
     StaleBook,
+    NotOpened,
+    NotFrozen,
 }
 
 /// A key that signs, and the wallet for which it does.
@@ -120,6 +122,10 @@ pub enum Action {
     },
     /// Uses up the keys that its order claims, unpaid.
     Note,
+    /// An issuer takes money from a frozen account.
+    Seize {
+        leg: Leg,
+    },
 }
 
 /// What a hold keeps, for whom, and who decides until when.

@@ -220,7 +220,7 @@ impl Service {
                 ));
             }
             true => Subject::Freeze(query.wallet, query.currency),
-            false => Subject::Wallet(query.wallet),
+            false => Subject::Account(query.wallet, query.currency),
         };
         self.permitted(subject, self.backend.balance(&self.caller, query)).await
     }
@@ -251,7 +251,8 @@ impl Service {
         let limit = page_limit(query.limit, MAX_STATEMENT_RECORDS);
         self.check_currency(query.currency).await?;
         let page = self.backend.statement(&self.caller, StatementQuery { limit, ..query });
-        let (subject, full_price) = (Subject::Wallet(query.wallet), limit / RECORDS_PER_READ);
+        let (subject, full_price) =
+            (Subject::Account(query.wallet, query.currency), limit / RECORDS_PER_READ);
         let price = |page: &StatementPage| page.records.len() / RECORDS_PER_READ;
         let mut page = self.paid_in_advance(subject, full_price, page, price).await?;
         keep_period(&mut page, &query);

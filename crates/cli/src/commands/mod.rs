@@ -9,6 +9,7 @@ pub mod credential;
 pub mod evidence;
 pub mod hold;
 pub mod hold_status;
+mod issuer;
 pub mod node;
 pub mod outbox_folder;
 pub mod pass;

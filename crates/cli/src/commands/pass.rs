@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use clap::Args;
 use serde_json::json;
-use tidewater_protocol::{PublicKey, Scope, Timestamp};
+use tidewater_protocol::{Currency, PublicKey, Scope, Timestamp};
 
 use crate::connection::Chain;
 use crate::output::{self, Ending, Output};
@@ -19,6 +19,10 @@ const LONGEST_LIFETIME: Duration = Duration::from_hours(366 * 24);
 pub struct Pass {
     #[command(flatten)]
     signer: Signer,
+    /// Open every wallet's balance and statement in this currency, and nothing else. A member or the
+    /// currency's issuer signs that.
+    #[arg(long)]
+    currency: Option<Currency>,
     /// How long it is valid, such as 12h or 90d. The most is a year.
     #[arg(long, default_value = "30d", value_name = "TIME", value_parser = humantime::parse_duration)]
     valid_for: Duration,
@@ -57,6 +61,14 @@ impl Pass {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         ensure!(self.valid_for <= LONGEST_LIFETIME, "a pass can be valid for a year at most");
         let (network, (scope, key)) = (self.chain.genesis.read()?.network(), self.signer.read()?);
+        if let (Some(currency), Scope::Wallet(wallet)) = (self.currency, scope) {
+            let issuer = self.chain.open()?.1.committee().currency(currency).map(|it| it.issuer);
+            ensure!(
+                issuer == Some(wallet),
+                "that wallet is not known as the issuer of {currency}; `tidewater status` fetches the newest currencies"
+            );
+        }
+        let scope = self.currency.map_or(scope, Scope::Currency);
         let expiry = Timestamp::from(SystemTime::now() + self.valid_for);
         let sign = |message: &_| key.signature(message);
         let pass = tidewater_protocol::Pass::sign_with(network, scope, expiry, key.id(), sign)?;

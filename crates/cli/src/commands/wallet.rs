@@ -11,6 +11,7 @@ use tidewater_protocol::{Action, Currency, Leg, Outcome, PublicKey, Reference, S
 
 use super::account::Account;
 use super::approvers::Approvers;
+use super::issuer::{Seize, Subject};
 use super::outbox_folder::OutboxOptions;
 use super::policy::SetPolicy;
 use super::terms::{self, Terms};
@@ -62,6 +63,8 @@ pub enum Wallet {
     Freeze(Subject),
     /// As a currency's issuer, undo a freeze.
     Thaw(Subject),
+    /// As a currency's issuer, take money from a frozen account, if the network allows that.
+    Seize(Seize),
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -92,6 +95,7 @@ impl Wallet {
             }
             Self::Freeze(subject) => subject.run(true, output).await,
             Self::Thaw(subject) => subject.run(false, output).await,
+            Self::Seize(seize) => seize.run(output).await,
         }
     }
 }
@@ -198,26 +202,6 @@ impl NewKey {
         );
         let new = wallet_file::read_or_create(&self.new, Some(wallet))?;
         self.owner.change(role(new.key.id()), Some(&new), output).await
-    }
-}
-
-#[derive(Args)]
-pub struct Subject {
-    /// Whose account: an address, or a key file.
-    #[arg(value_parser = wallet_file::parse_wallet)]
-    wallet: WalletId,
-    #[command(flatten)]
-    issuer: Signing,
-}
-
-impl Subject {
-    async fn run(self, frozen: bool, output: Output) -> anyhow::Result<Ending> {
-        let (client, issuer) = self.issuer.open().await?;
-        let Signing { key, currency, approvers } = self.issuer;
-        let is_issuer = terms::rules(&client, currency).await?.issuer == issuer.wallet;
-        ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());
-        let order = client.freeze(issuer.signatory(), self.wallet, currency, frozen).await?;
-        approvers.give(&client, order, &Terms::default(), (&issuer, None), output).await
     }
 }
 

@@ -14,7 +14,7 @@ fn private_network() -> (Localnet, Folder) {
     (folder.localnet_with("--private"), folder)
 }
 
-fn status_of(localnet: &Localnet, path: &str, pass: Option<&str>) -> u16 {
+pub fn status_of(localnet: &Localnet, path: &str, pass: Option<&str>) -> u16 {
     let header = format!("tidewater-pass: {}", pass.unwrap_or_default().trim());
     curl(&format!("{}/v1/{path}", localnet.api()), &["--header", &header], None).0
 }

@@ -41,8 +41,7 @@ impl EarlierOrder {
     /// Whether the reference was this wallet's. A provider that only took part has a file too.
     pub fn belongs_to(&self, wallet: WalletId) -> bool {
         let order = &self.order;
-        let debits = !order.resolves() && order.legs().next().is_some();
-        if debits { order.is_paid_by(wallet) } else { order.sender() == wallet }
+        if order.spends() { order.is_paid_by(wallet) } else { order.sender() == wallet }
     }
 
     /// Whether it can have an answer that the wallet's book lacks. That has all applied payments.

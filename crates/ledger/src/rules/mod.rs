@@ -5,6 +5,7 @@
 
 mod claiming;
 mod holding;
+mod issuing;
 mod spending;
 
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use tidewater_protocol::{
 pub(crate) use self::claiming::Claim;
 use crate::accounts::{AccountNumber, Accounts, Guess};
 use crate::books::Books;
-use crate::controls::{Control, Controls, Freeze};
+use crate::controls::{Control, Controls};
 use crate::epochs::{check_new_issuers, withdraw_consent_to_issue};
 use crate::guards::term_of_guard;
 use crate::holds::Holds;
@@ -120,6 +121,7 @@ impl Entry<'_> {
             Action::Freeze { wallet, currency, sequence, frozen } => {
                 self.freeze(request, wallet, currency, sequence, frozen)
             }
+            Action::Seize { ref leg } => self.seize(request, leg),
             Action::Note => {
                 let keys = self.check_keys(request, &[]).map_err(|(_, reason)| reason);
                 keys.and_then(|()| self.check_books(request.book_claims()))
@@ -236,8 +238,9 @@ impl Entry<'_> {
         }
     }
 
-    /// E7, E20.
+    /// E7, E20, E34.
     fn open(&mut self, credit: &Leg, key: AccountKey) -> Result<AccountNumber, Rejection> {
+        self.check_opener(credit)?;
         if self.accounts.reserve(credit.currency).is_none_or(|reserve| credit.amount < reserve) {
             return Err(Rejection::BelowReserve);
         }
@@ -292,34 +295,6 @@ impl Entry<'_> {
         Ok(())
     }
 
-    /// E18.
-    fn freeze(
-        &mut self,
-        request @ &Request { signers, .. }: &Request,
-        wallet: WalletId,
-        currency: Currency,
-        sequence: u64,
-        is_frozen: bool,
-    ) -> Result<(), Rejection> {
-        let issuer = signers[0].wallet;
-        let authority = self.controls.get(WalletHash::of(&issuer));
-        has_signed(issuer, authority, signers)?;
-        if let Some(policy) = authority.and_then(|control| control.policy.as_ref()) {
-            policy.check_threshold(policy.approvals(issuer, signers))?;
-        }
-        self.check_books(request.book_claims())?;
-        let mut control = self.controls.copy_of(wallet);
-        self.accounts.find(control.wallet, currency).ok_or(Rejection::NoAccount)?;
-        let mut freeze = Freeze { is_frozen, ..control.freeze(currency) };
-        advance(&mut freeze.sequence, sequence)?;
-        if sequence == 0 && !self.governance.configuration().rules().own_places {
-            self.check_room(self.controls.counts(currency).freezes + 1)?;
-        }
-        control.set_freeze(currency, freeze);
-        self.undo_log.put_control(self.controls, wallet, control);
-        Ok(())
-    }
-
     /// Whether a currency has so many places for settings, or for freezes (E20).
     fn check_room(&self, count: u64) -> Result<(), Rejection> {
         let limit = self.governance.configuration().most_settings();
@@ -362,13 +337,4 @@ fn check_thawed(
     let is_frozen = |control: &Control| control.freeze(currency).is_frozen;
     let is_either = payer.is_some_and(is_frozen) || payee.is_some_and(is_frozen);
     if is_either { Err(Rejection::Frozen) } else { Ok(()) }
-}
-
-/// Counts an order, if it carries the next number. Orders in flight then cannot overtake each other.
-fn advance(count: &mut u64, sequence: u64) -> Result<(), Rejection> {
-    if *count != sequence {
-        return Err(Rejection::WrongSequence);
-    }
-    *count += 1;
-    Ok(())
 }

@@ -5,6 +5,7 @@ mod checkpoints;
 mod claims_replay;
 mod governance;
 mod holds;
+mod issuers;
 mod model;
 mod old_versions;
 mod orders;

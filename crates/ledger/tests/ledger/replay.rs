@@ -65,6 +65,21 @@ fn e20_the_independent_replay_agrees_on_when_a_currency_is_full() {
     assert!(outcomes.contains(&Outcome::rejected(Rejection::TooManyAccounts)));
 }
 
+#[test]
+fn e34_e35_the_independent_replay_agrees_on_the_issuers_powers() {
+    let outcomes = replayed_outcomes(100, &crate::issuers::with_powers());
+    assert!(
+        [Rejection::NotOpened, Rejection::NotFrozen]
+            .map(Outcome::rejected)
+            .iter()
+            .all(|it| outcomes.contains(it))
+    );
+    let entries = (0..20).flat_map(|seed| run(seed, &crate::issuers::with_powers()).1);
+    assert!(
+        entries.filter(|it| it.transfer.seizes() && it.outcome == Outcome::Applied).count() > 5
+    );
+}
+
 /// The second ledger also runs blocks that are never committed, and restarts from snapshots that
 /// were read while those lay on top.
 #[test]

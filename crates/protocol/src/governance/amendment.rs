@@ -107,10 +107,13 @@ fn read_change(reader: &mut impl Read) -> io::Result<Change> {
 
 impl Amendment {
     /// A parameter that it sets and the `present` validators cannot read, with the version that can.
-    pub(super) fn parameter_unknown_to(&self, present: &Configuration) -> Option<(&str, u32)> {
+    pub(super) fn parameter_unknown_to(
+        &self,
+        present: &Configuration,
+    ) -> Option<(AddedParameter, u32)> {
         self.changes.iter().find_map(|change| {
             let Change::SetParameters(set) = change else { return None };
-            let mut added = set.added.keys().map(|it| (it.name(), it.first_version()));
+            let mut added = set.added.keys().map(|&it| (it, it.first_version()));
             added.find(|(_, version)| !present.has_reached(*version))
         })
     }

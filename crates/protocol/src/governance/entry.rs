@@ -170,16 +170,18 @@ impl GovernanceEntry {
 
     /// Whether every build that can run this epoch decodes it.
     pub(crate) fn is_known_to(&self, configuration: &crate::Configuration) -> bool {
-        let sets = |parameter| {
-            self.changes().iter().any(|change| {
-                let Change::SetParameters(parameters) = change else { return false };
-                parameters.added.contains_key(&parameter)
-            })
-        };
+        let set = self.changes().iter().filter_map(|change| match change {
+            Change::SetParameters(parameters) => Some(parameters.added.keys()),
+            _ => None,
+        });
+        let set = Vec::from_iter(set.flatten());
+        let sets = |parameter| set.contains(&&parameter);
         let is_about_coding = matches!(self, Self::Keeps(_)) || sets(AddedParameter::CodeAfterMs);
         (configuration.is_early() || !self.is_early())
             && (configuration.rules().holds || !sets(AddedParameter::MaxHolds))
             && (configuration.rules().coding || !is_about_coding)
+            && (configuration.rules().issuers_powers
+                || set.iter().all(|it| it.currency().is_none()))
     }
 
     pub(crate) fn is_early(&self) -> bool {

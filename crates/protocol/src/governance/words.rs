@@ -123,9 +123,12 @@ fn describe_parameters(new: &Parameters, old: Option<&Parameters>) -> Vec<String
             AddedParameter::MaxSettings => "no limit before protocol version 6".into(),
             _ => it.default_value().to_string(),
         };
-        format!("Leave {} out, so that it has its default: {value}.", it.name())
+        format!("Leave {it} out, so that it has its default: {value}.")
     };
-    let resets = Vec::from_iter(AddedParameter::ALL.into_iter().filter(is_reset).map(reset));
+    let powers =
+        old.iter().flat_map(|it| it.added.keys().copied()).filter(|it| it.currency().is_some());
+    let resets =
+        Vec::from_iter(AddedParameter::ALL.into_iter().chain(powers).filter(is_reset).map(reset));
     let (new, old) = (serde_json::json!(new), serde_json::json!(old));
     let line = |(name, value): (&String, _)| match old.get(name) {
         Some(old) => (old != value).then(|| format!("Change {name} from {old} to {value}.")),

@@ -375,6 +375,13 @@ impl Replay {
                     frozen,
                 )
             }
+            Action::Seize { ref leg } => {
+                let issuer = self.rules(leg.currency)?.issuer;
+                let is_allowed = self.has_power(AddedParameter::IssuerSeizes(leg.currency));
+                (is_allowed && leg.amount > 0 && leg.to == issuer && leg.from != issuer)
+                    .then_some(())?;
+                self.seize((transfer, now), signers, leg)
+            }
             Action::Govern { ref entry } => self.govern(signers[0].key, entry, now),
         })
     }
@@ -558,7 +565,8 @@ impl Replay {
 
     fn try_leg(&self, draft: &mut Draft, index: u8, leg: &Leg) -> Result<(), Failure> {
         let Leg { to, currency, amount, .. } = *leg;
-        let reserve = self.rules(currency).expect("it was checked").reserve;
+        let CurrencyRules { reserve, issuer, .. } = self.rules(currency).expect("it was checked");
+        let is_barred = self.has_power(AddedParameter::IssuerOpens(currency)) && leg.from != issuer;
         self.try_debit(draft, index, leg)?;
         if self.drafted(draft, (to, currency)).is_none() {
             let opened = self.opened.get(&currency).unwrap_or(&0)
@@ -566,7 +574,11 @@ impl Replay {
             let max_opened = self.governance.configuration().parameters.max_new_accounts as usize;
             unless_any(
                 index,
-                [(amount < reserve, BelowReserve), (opened >= max_opened, TooManyAccounts)],
+                [
+                    (is_barred, NotOpened),
+                    (amount < reserve, BelowReserve),
+                    (opened >= max_opened, TooManyAccounts),
+                ],
             )?;
             draft.opened.push(currency);
         }
@@ -680,6 +692,40 @@ impl Replay {
         counts.get(&currency).copied().unwrap_or(0) >= limit
     }
 
+    fn has_power(&self, power: AddedParameter) -> bool {
+        self.governance.configuration().parameters.added.get(&power) == Some(&1)
+    }
+
+    fn check_issuer(
+        &mut self,
+        (transfer, now): (&Transfer, Timestamp),
+        issuer: WalletId,
+        signers: &[Signatory],
+    ) -> Result<(), Failure> {
+        unless_any(
+            0,
+            [
+                (!self.is_signed_by(issuer, signers), WrongKey),
+                (self.is_short_of_keys(issuer, signers), ApprovalRequired),
+            ],
+        )?;
+        self.check_books(transfer, now)
+    }
+
+    fn seize(
+        &mut self,
+        order: (&Transfer, Timestamp),
+        signers: &[Signatory],
+        leg: &Leg,
+    ) -> Result<(), Failure> {
+        self.check_issuer(order, leg.to, signers)?;
+        unless_any(0, [(!self.account((leg.from, leg.currency)).is_frozen, NotFrozen)])?;
+        let mut draft = Draft::default();
+        self.try_leg(&mut draft, 0, leg)?;
+        self.keep(draft);
+        Ok(())
+    }
+
     fn freeze(
         &mut self,
         (transfer, now): (&Transfer, Timestamp),
@@ -690,14 +736,7 @@ impl Replay {
     ) -> Result<(), Failure> {
         let (account, exists) = (self.account(id), self.existing(id).is_some());
         let needs_room = account.freezes == 0 && self.governance.configuration().version < 6;
-        unless_any(
-            0,
-            [
-                (!self.is_signed_by(issuer, signers), WrongKey),
-                (self.is_short_of_keys(issuer, signers), ApprovalRequired),
-            ],
-        )?;
-        self.check_books(transfer, now)?;
+        self.check_issuer((transfer, now), issuer, signers)?;
         unless_any(
             0,
             [

@@ -20,7 +20,7 @@ from .actions import (
     Policy,
     RecoveryKey,
     Release,
-    Settle,
+    Seize, Settle,
     SigningKey,
 )
 from .client import Client
@@ -91,6 +91,7 @@ __all__ = [
     "Refused",
     "Release",
     "Settings",
+    "Seize",
     "Settle",
     "Signer",
     "SigningKey",

@@ -25,7 +25,10 @@ _RENEWAL_S = 12 * 3600
 _LATE_RENEWAL_S = 60
 # How long reads wait for a renewal. A signer may hang.
 _RENEWAL_WAIT_S = 5
-_PASS = re.compile("(?:00|01(?P<wallet>[0-9a-f]{64}))(?P<expiry>[0-9a-f]{16})[0-9a-f]{192}")
+_PASS = re.compile(
+    "(?:00|01(?P<wallet>[0-9a-f]{64})|02(?P<code>(?:[45][0-9a-f]){3}))"
+    "(?P<expiry>[0-9a-f]{16})[0-9a-f]{192}"
+)
 _LEDGER = "ledger"
 _BINDING_TAG = b"tidewater bound pass"
 _GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
@@ -66,6 +69,7 @@ class Passes:
                 "that is not a pass; give all the digits that `tidewater pass` printed"
             )
         scope = address(bytes.fromhex(parts["wallet"])) if parts["wallet"] else _LEDGER
+        scope = bytes.fromhex(parts["code"]).decode() if parts["code"] else scope
         self._signers.pop(scope, None)
         self._held[scope] = int.from_bytes(bytes.fromhex(parts["expiry"]), "little") / 1e6, parts[0]
 
@@ -98,9 +102,10 @@ class Passes:
     def covering(self, path: str) -> str | None:
         """The pass for this call. An expired one comes last, so that a refusal names the cause."""
         match re.split("[/?]", path):
-            case ["wallets", wallet, code, *_] if wallet != NOBODY:
+            case ["wallets", wallet, code, *rest] if wallet != NOBODY:
                 currency = "?freeze=true" in path and self._epochs.newest.currencies.get(code)
                 scopes = [_LEDGER, wallet, currency.issuer if currency else wallet]
+                scopes += [] if rest[:1] == ["settings"] else [code]
             case ["log", *_]:
                 scopes = [_LEDGER]
             case _:

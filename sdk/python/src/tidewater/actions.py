@@ -11,7 +11,7 @@ HELD = address(b"\1" + bytes(31))
 """Stands in legs and statements for the place where held money is."""
 
 _PAY, _CHANGE, _FREEZE = b"\0", b"\1", b"\2"
-_HOLD, _SETTLE, _RELEASE, _NOTE = b"\4", b"\5", b"\6", b"\7"
+_HOLD, _SETTLE, _RELEASE, _NOTE, _SEIZE = b"\4", b"\5", b"\6", b"\7", b"\x08"
 _SIGNING_KEY, _RECOVERY_KEY, _CONSENT, _POLICY = b"\0", b"\1", b"\2", b"\3"
 
 
@@ -240,6 +240,21 @@ class Freeze:
 
 
 @dataclass(frozen=True)
+class Seize:
+    """An issuer takes money from a frozen account."""
+
+    leg: Leg
+    """From that account to the issuer."""
+
+    @property
+    def legs(self) -> tuple[Leg, ...]:
+        return (self.leg,)
+
+    def encode(self) -> bytes:
+        return _SEIZE + self.leg.encode()
+
+
+@dataclass(frozen=True)
 class Note:
     """Moves nothing, and uses up the keys that its order claims."""
 
@@ -257,7 +272,7 @@ class Other:
         return self.data
 
 
-Action = Pay | Change | Freeze | Hold | Settle | Release | Note | Other
+Action = Pay | Change | Freeze | Seize | Hold | Settle | Release | Note | Other
 
 
 def decode_action(data: bytes) -> Action:
@@ -273,6 +288,8 @@ def _read_action(reader: Reader) -> Action | None:
         return Pay(_read_legs(reader))
     if kind == _NOTE:
         return Note()
+    if kind == _SEIZE:
+        return Seize(Leg.decode(reader))
     if kind == _HOLD:
         return Hold(HoldTerms.decode(reader))
     if kind == _RELEASE:

@@ -30,7 +30,7 @@ from .actions import (
     RecoveryKey,
     Release,
     Setting,
-    Settle,
+    Seize, Settle,
     SigningKey,
 )
 from .committee import Committee
@@ -228,6 +228,11 @@ class Client:
         now = self._accounts.recent(FreezeStatus, wallet, currency)
         action = Freeze(now.wallet, currency, now.count, frozen)
         return self._order([party], action)
+
+    def seize(self, issuer: Signer | Party, wallet: str, currency: str, amount: int) -> Order:
+        """An order by which an issuer takes minor units from a frozen account, if it may."""
+        party = self._meet(issuer)
+        return self._order([party], Seize(Leg(wallet, party.wallet, currency, amount)))
 
     def submit(self, transfer: Transfer) -> Receipt:
         """Returns the verified receipt, which says whether it was *applied or rejected*.

@@ -53,6 +53,9 @@ class Outcome(Enum):
     APPROVAL_REQUIRED = 20
     STALE_BOOK = 21
     """Its claim names a head that the book has not had lately. An `Outbox` signs again."""
+    NOT_OPENED = 22
+    """The payee has no account, and in this currency only the issuer opens one."""
+    NOT_FROZEN = 23
 
 
 @dataclass(frozen=True)

@@ -22,7 +22,7 @@ from .actions import (
     Pay,
     RecoveryKey,
     Release,
-    Settle,
+    Seize, Settle,
     SigningKey,
     decode_action,
 )
@@ -128,7 +128,8 @@ class Order:
     @property
     def legs(self) -> tuple[Leg, ...]:
         """The money that it moves, if it is applied."""
-        return self.action.legs if isinstance(self.action, Pay | Hold | Settle | Release) else ()
+        action = self.action
+        return action.legs if isinstance(action, Pay | Hold | Settle | Release | Seize) else ()
 
     def with_keys(self, wallet: str, *keys: str) -> Self:
         """With these keys of its policy to sign for `wallet`, in place of those that it lists."""

@@ -27,6 +27,7 @@ function facts(entries) {
 /** What a transfer does, as facts. */
 function deeds({ legs, action }, party = link) {
   const leg = (it) => [`${amount(it)} from `, party(it.from), " to ", party(it.to)];
+  if (action?.kind === "seize") return { Seizure: leg(legs[0]) };
   if (legs.length === 1) return { Payment: leg(legs[0]) };
   if (legs.length) return Object.fromEntries(legs.map((it, index) => [`Leg ${index}`, leg(it)]));
   if (action?.kind === "govern") {

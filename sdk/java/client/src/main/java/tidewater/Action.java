@@ -31,6 +31,14 @@ public sealed interface Action {
   /** An issuer freezes or thaws an account in its own currency. */
   record Freeze(Address wallet, String currency, long sequence, boolean frozen) implements Action {}
 
+  /** An issuer takes money from a frozen account. The leg goes from that account to the issuer. */
+  record Seize(Leg leg) implements Action {
+    @Override
+    public List<Leg> legs() {
+      return List.of(leg);
+    }
+  }
+
   /** Takes money from its senders, and keeps it until it is settled or released. */
   record Hold(HoldTerms terms) implements Action {
     @Override

@@ -11,6 +11,7 @@ final class ActionLayout {
   private static final int SETTLE = 5;
   private static final int RELEASE = 6;
   private static final int NOTE = 7;
+  private static final int SEIZE = 8;
   private static final int SIGNING_KEY = 0;
   private static final int RECOVERY_KEY = 1;
   private static final int CONSENT = 2;
@@ -36,6 +37,8 @@ final class ActionLayout {
       out.optional(it.secret(), Encoder::bytes);
     } else if (action instanceof Action.Release it) {
       terms(out.uint(RELEASE, 1), it.terms()).bytes(it.hold().bytes());
+    } else if (action instanceof Action.Seize it) {
+      leg(out.uint(SEIZE, 1), it.leg());
     } else if (action instanceof Action.Note) {
       out.uint(NOTE, 1);
     } else {
@@ -55,6 +58,7 @@ final class ActionLayout {
           case SETTLE -> new Action.Settle(terms(in), id(in), in.list(Decoder::amount), hash(in));
           case RELEASE -> new Action.Release(terms(in), id(in));
           case NOTE -> new Action.Note();
+          case SEIZE -> new Action.Seize(leg(in));
           default -> new Action.Other(bytes);
         };
     if (!(action instanceof Action.Other)) {

@@ -241,6 +241,11 @@ public final class Client implements AutoCloseable {
     return order(List.of(issuer.party()), new Action.Freeze(wallet, currency, sequence, frozen));
   }
 
+  /** An order by which an issuer takes money from a frozen account, where the network allows that. */
+  public Order seize(Wallet issuer, Address wallet, Amount amount) throws InterruptedException {
+    return order(List.of(issuer.party()), new Action.Seize(new Leg(wallet, issuer.address(), amount)));
+  }
+
   /**
    * Returns the verified receipt, which says whether the transfer was <em>applied or rejected</em>.
    * Submitting the same transfer again, at any time and from any process, gives the same outcome.

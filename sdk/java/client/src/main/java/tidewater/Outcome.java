@@ -31,7 +31,10 @@ public enum Outcome {
   TOO_MANY_HOLDS,
   APPROVAL_REQUIRED,
   /** It claims a head of a book that is no longer recent. It has used up nothing. */
-  STALE_BOOK;
+  STALE_BOOK,
+  /** The payee has no account, and in this currency only the issuer opens one. */
+  NOT_OPENED,
+  NOT_FROZEN;
 
   /** Such a rejection says nothing of what has become of the reference. */
   boolean isAboutAClaim() {

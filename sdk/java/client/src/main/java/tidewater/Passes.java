@@ -1,5 +1,7 @@
 package tidewater;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -31,7 +33,7 @@ final class Passes {
   private static final long RENEWAL_WAIT_MS = 5000;
 
   private static final Pattern PASS =
-      Pattern.compile("(?:00|01(\\p{XDigit}{64}))(\\p{XDigit}{16})\\p{XDigit}{192}");
+      Pattern.compile("(?:00|01(\\p{XDigit}{64})|02((?:[45]\\p{XDigit}){3}))(\\p{XDigit}{16})\\p{XDigit}{192}");
   private static final int DOCUMENT_TAG = 0x4711;
   private static final int KIND = 64;
   private static final String LEDGER = "ledger";
@@ -68,7 +70,8 @@ final class Passes {
     String wallet = parts.group(1);
     String scope =
         wallet == null ? LEDGER : new Address(new Bytes(HexFormat.of().parseHex(wallet))).toString();
-    long expiry = Long.reverseBytes(HexFormat.fromHexDigitsToLong(parts.group(2)));
+    scope = parts.group(2) == null ? scope : new String(HexFormat.of().parseHex(parts.group(2)), US_ASCII);
+    long expiry = Long.reverseBytes(HexFormat.fromHexDigitsToLong(parts.group(3)));
     byScope.put(scope, new Held(parts.group(), Micros.instant(expiry), null, null));
   }
 
@@ -129,6 +132,9 @@ final class Passes {
     Currency currency = epochs.newest().currencies().get(steps[2]);
     if (steps[steps.length - 1].startsWith("freeze=true") && currency != null) {
       scopes.add(currency.issuer().toString());
+    }
+    if (steps.length < 4 || !steps[3].equals("settings")) {
+      scopes.add(steps[2]);
     }
     return scopes;
   }

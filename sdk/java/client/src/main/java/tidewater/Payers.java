@@ -17,9 +17,10 @@ final class Payers {
     return debited.isEmpty() ? List.of(order.signers().get(0).wallet()) : own.isEmpty() ? debited : own;
   }
 
-  /** The wallets that a payment or a hold debits. The end of a hold is no new payment. */
+  /** The wallets that a payment or a hold debits. They have not given any other order. */
   static List<Address> debitedBy(Order order) {
-    List<Leg> legs = order.action() instanceof Action.Ending ? List.of() : order.action().legs();
+    boolean spends = order.action() instanceof Action.Pay || order.action() instanceof Action.Hold;
+    List<Leg> legs = spends ? order.action().legs() : List.of();
     return legs.stream().map(Leg::from).distinct().toList();
   }
 

@@ -1,0 +1,39 @@
+package tidewater;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Vetted accounts, seizure, and the pass for one currency. */
+class IssuersTest {
+  @Test
+  void anIssuerSeizesAndItsRegulatorReadsThat(@TempDir Path folder) throws Exception {
+    try (var localnet = new Localnet(folder, "--private")) {
+      localnet.amend("--set", "issuer_opens_USD=1", "--set", "issuer_seizes_USD=1");
+      Client client = localnet.client();
+      Wallet issuer = localnet.wallet("issuer");
+      Wallet bob = localnet.wallet("bob");
+      var amount = new Amount("USD", BigInteger.valueOf(200));
+      Order toStranger = client.order(bob, Wallet.generate().address(), amount);
+      assertEquals(Outcome.NOT_OPENED, client.submit(toStranger.signedBy(bob)).outcome());
+      assertTrue(client.submit(client.freeze(issuer, bob.address(), "USD", true).signedBy(issuer)).isApplied());
+      Order seizure = client.seize(issuer, bob.address(), amount).withReference(Reference.of("COURT-1"));
+      assertTrue(client.submit(seizure.signedBy(issuer)).isApplied());
+      assertTrue(client.submit(client.freeze(issuer, bob.address(), "USD", false).signedBy(issuer)).isApplied());
+
+      Client regulator = localnet.client();
+      regulator.showPass(localnet.run("pass", "--member", "localnet/validator-3/governance.key", "--currency", "USD"));
+      assertEquals(1, regulator.statement(bob.address(), "USD").lines().size());
+      assertThrows(ForbiddenException.class, () -> regulator.balance(bob.address(), "MXN"));
+
+      // The issuer's reference is not one of Bob's.
+      Order payment = client.order(bob, localnet.wallet("alice").address(), amount);
+      assertTrue(new Outbox(client, folder.resolve("outbox")).submit(Reference.of("COURT-1"), payment, bob).isApplied());
+    }
+  }
+}
