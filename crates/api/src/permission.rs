@@ -21,9 +21,9 @@ use crate::{ApiConfig, Backend, Caller, Unavailable};
 pub(crate) enum Subject {
     /// Records, blocks or batches of all wallets.
     Log,
-    /// A wallet's settings or book.
+    /// A wallet's book, or its records in any currency.
     Wallet(WalletId),
-    /// Its balance or its movements in one currency.
+    /// Its balance, settings or movements in one currency.
     Account(WalletId, Currency),
     /// Whether this account is frozen. Its issuer needs that to freeze it.
     Freeze(WalletId, Currency),

@@ -154,11 +154,10 @@ impl Validator {
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, ReadError> {
         let connection = &self.connection;
         let message = connection
-            .call(
-                connection
-                    .stub()?
-                    .get_settings(self.request_as(&[Scope::Wallet(query.wallet)], query.into())),
-            )
+            .call(connection.stub()?.get_settings(self.request_as(
+                &[Scope::Wallet(query.wallet), Scope::Currency(query.currency)],
+                query.into(),
+            )))
             .await?;
         let answer = SettingsAnswer::decode(&query, message)?;
         let height = answer.settings.height;

@@ -60,7 +60,9 @@ pub enum Rejection {
     #[error("the currency has no room for another account")]
     TooManyAccounts = 15,
     /// It claims a key or its reference, and the wallet has lately used that up.
-    #[error("another transfer has paid this reference; do not pay it again")]
+    #[error(
+        "another transfer has used up this reference, and may have paid it; repeat it under the same reference to learn that"
+    )]
     DuplicateReference = 16,
     /// No hold with this id, these terms and this memo is open.
     #[error(

@@ -20,7 +20,7 @@ pub enum Scope {
     Ledger,
     /// One wallet's balances, settings and statements. One of its present keys signs it.
     Wallet(WalletId),
-    /// Every wallet's balances and statements in one currency. A member or its issuer signs it.
+    /// Every wallet's balance, settings and statement in one currency. A member or its issuer signs it.
     Currency(Currency),
 }
 

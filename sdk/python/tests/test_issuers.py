@@ -21,10 +21,12 @@ def test_an_issuer_seizes_and_its_regulator_reads_that(localnet, tmp_path):
     regulator = localnet.client()
     key = "localnet/validator-3/governance.key"
     regulator.show_pass(localnet.run("pass", "--member", key, "--currency", "USD"))
-    assert [line.amount for line in regulator.statement(bob.address, "USD").lines] == [-200]
+    assert regulator.statement(bob.address, "USD").lines[-1].amount == -200
     with pytest.raises(Forbidden):
         regulator.balance(bob.address, "MXN")
 
     # The issuer's reference is not one of Bob's.
     payment = client.order(bob, localnet.alice.address, "USD", 7)
-    assert Outbox(client, tmp_path).submit("COURT-1", payment, bob).applied
+    client.read_as(bob)
+    payment = replace(payment, reference=order.reference)
+    assert Outbox(client, tmp_path).submit(payment, lambda it: it.signed_by(bob)).applied

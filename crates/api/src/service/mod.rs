@@ -233,8 +233,11 @@ impl Service {
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, CallError> {
         self.call.pay_for_reads(1)?;
         self.check_currency(query.currency).await?;
-        self.permitted(Subject::Wallet(query.wallet), self.backend.settings(&self.caller, query))
-            .await
+        self.permitted(
+            Subject::Account(query.wallet, query.currency),
+            self.backend.settings(&self.caller, query),
+        )
+        .await
     }
 
     /// A signed 0 in a mistyped currency would look like an empty account. But a validator that

@@ -19,7 +19,7 @@ const LONGEST_LIFETIME: Duration = Duration::from_hours(366 * 24);
 pub struct Pass {
     #[command(flatten)]
     signer: Signer,
-    /// Open every wallet's balance and statement in this currency, and nothing else. A member or the
+    /// Open every wallet's balance, settings and statement in this currency. A member or the
     /// currency's issuer signs that.
     #[arg(long)]
     currency: Option<Currency>,

@@ -199,7 +199,10 @@ impl Verdict {
         match (&self.answer.receipt, &self.answer.refusal) {
             (Some(receipt), _) => output::outcome(receipt.entry().outcome),
             (_, Some(refusal)) => format!("refused: {}", refusal.message),
-            _ if self.expired.is_some() => "expired: it never took effect; sign it anew".into(),
+            _ if self.expired.is_some() => {
+                "expired: this order never took effect; sign it anew, with the same reference"
+                    .into()
+            }
             _ => {
                 "not known yet: do not sign anew; ask with `tidewater receipt get` and this genesis"
                     .into()

@@ -29,7 +29,9 @@ fn an_issuer_vets_and_seizes_only_while_the_members_allow_it() {
     amend(&folder, "powers", "--set issuer_opens_USD=1 --set issuer_seizes_USD=1", &founders());
     assert_eq!(seize("COURT-1").json(0)["id"], seize("COURT-1").json(0)["id"]);
     let lines = folder.run(&format!("--json statement {BOB}")).json(0)["lines"].clone();
-    assert_eq!((lines.as_array().unwrap().len(), &lines[0]["amount"]), (1, &"-2.00".into()));
+    let amounts =
+        Vec::from_iter(lines.as_array().unwrap().iter().map(|it| it["amount"].as_str().unwrap()));
+    assert_eq!(amounts, ["25.00", "-2.00"], "the network's first payment, and one seizure");
 
     // The issuer's reference is not one of Bob's.
     folder.run(&format!("--json wallet thaw {BOB} --key {ISSUER}")).json(0);
@@ -61,7 +63,7 @@ fn a_currencys_pass_opens_its_balances_and_statements_and_nothing_else() {
         for command in ["balance", "statement"] {
             folder.run(&format!("--json {command} {bob} --pass {pass}")).json(0);
         }
-        for call in ["MXN/balance", "MXN/statement", "USD/settings", "book"] {
+        for call in ["MXN/balance", "MXN/statement", "MXN/settings", "book"] {
             assert_eq!(
                 crate::passes::status_of(&localnet, &format!("wallets/{bob}/{call}"), Some(&pass)),
                 403,

@@ -102,10 +102,9 @@ class Passes:
     def covering(self, path: str) -> str | None:
         """The pass for this call. An expired one comes last, so that a refusal names the cause."""
         match re.split("[/?]", path):
-            case ["wallets", wallet, code, *rest] if wallet != NOBODY:
+            case ["wallets", wallet, code, *_] if wallet != NOBODY:
                 currency = "?freeze=true" in path and self._epochs.newest.currencies.get(code)
-                scopes = [_LEDGER, wallet, currency.issuer if currency else wallet]
-                scopes += [] if rest[:1] == ["settings"] else [code]
+                scopes = [_LEDGER, wallet, code, currency.issuer if currency else wallet]
             case ["log", *_]:
                 scopes = [_LEDGER]
             case _:

@@ -23,7 +23,7 @@ public enum Outcome {
   NOT_AWAITED,
   NOT_A_MEMBER,
   TOO_MANY_ACCOUNTS,
-  /** Another transfer has paid the reference. Do not pay it again. */
+  /** Another transfer has used up the reference, and may have paid it. An outbox tells which. */
   DUPLICATE_REFERENCE,
   /** The hold is not open. It may have been settled: see {@link Client#holdEnding}. */
   NO_HOLD,

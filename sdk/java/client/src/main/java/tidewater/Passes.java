@@ -128,13 +128,10 @@ final class Passes {
     if (!steps[0].equals("wallets") || steps[1].equals(NOBODY.toString())) {
       return steps[0].equals("log") ? List.of(LEDGER) : List.of();
     }
-    var scopes = new ArrayList<>(List.of(LEDGER, steps[1]));
+    var scopes = new ArrayList<>(List.of(LEDGER, steps[1], steps[2]));
     Currency currency = epochs.newest().currencies().get(steps[2]);
     if (steps[steps.length - 1].startsWith("freeze=true") && currency != null) {
       scopes.add(currency.issuer().toString());
-    }
-    if (steps.length < 4 || !steps[3].equals("settings")) {
-      scopes.add(steps[2]);
     }
     return scopes;
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,7 +20,7 @@ class IssuersTest {
       Wallet issuer = localnet.wallet("issuer");
       Wallet bob = localnet.wallet("bob");
       var amount = new Amount("USD", BigInteger.valueOf(200));
-      Order toStranger = client.order(bob, Wallet.generate().address(), amount);
+      Order toStranger = client.order(bob, new Address(Bytes.fromHex("07".repeat(32))), amount);
       assertEquals(Outcome.NOT_OPENED, client.submit(toStranger.signedBy(bob)).outcome());
       assertTrue(client.submit(client.freeze(issuer, bob.address(), "USD", true).signedBy(issuer)).isApplied());
       Order seizure = client.seize(issuer, bob.address(), amount).withReference(Reference.of("COURT-1"));
@@ -28,12 +29,14 @@ class IssuersTest {
 
       Client regulator = localnet.client();
       regulator.showPass(localnet.run("pass", "--member", "localnet/validator-3/governance.key", "--currency", "USD"));
-      assertEquals(1, regulator.statement(bob.address(), "USD").lines().size());
+      assertEquals(2, regulator.statement(bob.address(), "USD", Instant.EPOCH, Instant.now().plusSeconds(60)).lines().size());
       assertThrows(ForbiddenException.class, () -> regulator.balance(bob.address(), "MXN"));
 
       // The issuer's reference is not one of Bob's.
       Order payment = client.order(bob, localnet.wallet("alice").address(), amount);
-      assertTrue(new Outbox(client, folder.resolve("outbox")).submit(Reference.of("COURT-1"), payment, bob).isApplied());
+      client.readAs(bob);
+      var outbox = new Outbox(client, folder.resolve("outbox"));
+      assertTrue(outbox.submit(payment.withReference(seizure.reference()), it -> it.signedBy(bob)).isApplied());
     }
   }
 }
