@@ -10,7 +10,7 @@ The same program, with its folder intact, paid the 2.00. A bank that had paid it
 **Fix.** The question is asked of the answer. Before an outbox tells a conflict, it keeps the paid transfer's id as it keeps a rejection's. After a loss, that key is used up for both orders.
 The first order then needs a new key, which is the price. Keys that never had a conflict are paid again, as before.
 
-The connector and `pay-file` keep it in their database in the same way.
+The connector and `pay-file` keep it in their database in the same way. So does the command, whose test of a hold's life is stricter than the outbox's. The first fix missed that.
 
 **Rejected:** keeping the conflicting order's contents, so that only that one is barred. A note in the book can only use up the whole key, so other folders would not know.
 

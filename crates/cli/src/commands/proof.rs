@@ -130,6 +130,7 @@ impl Verify {
         if verdict.is_ok() && self.received.is_some() {
             self.check_in_log(&proof).await?;
         }
+        let is_dated_before = |received| proof.blocks().iter().all(|it| it.1 <= received);
         match verdict {
             Ok(proven) => show(proven, self.csv, epochs.newest(), output),
             Err(ProofError::Receipt(ReceiptError::NeedsRenewal(epoch))) => bail!(
@@ -141,9 +142,13 @@ impl Verify {
                 }
             ),
             // Its signers had not retired yet, so they have signed a branch that was given up.
-            Err(ProofError::Receipt(ReceiptError::EndedEpoch(epoch))) if came_in_time => bail!(
-                "cannot verify it: epoch {epoch} has ended without its blocks, as after an accepted loss; ask for a new proof"
-            ),
+            Err(ProofError::Receipt(ReceiptError::EndedEpoch(epoch)))
+                if came_in_time && self.received.is_some_and(is_dated_before) =>
+            {
+                bail!(
+                    "cannot verify it: epoch {epoch} has ended without its blocks, as after an accepted loss; ask for a new proof"
+                )
+            }
             Err(why) => forged(why.to_string()),
         }
     }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
 use tidewater_client::{
     Client, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
@@ -123,10 +123,17 @@ pub fn sign(transfer: &Transfer, keys: &[&Signer]) -> anyhow::Result<Transfer> {
     Ok(keys.iter().try_fold(transfer.clone(), |transfer, key| key.cosign(&transfer))?)
 }
 
-fn check_life(wanted: &Order, stored: &Transfer) -> anyhow::Result<()> {
-    let in_use = OutboxError::ReferenceInUse(stored.id());
-    ensure!(hold_life::is_repeat(wanted, stored), "{in_use}: another --expires-in");
-    Ok(())
+/// The outbox has taken it for a repeat, so it has not kept this "no" against an accepted loss.
+async fn check_life(outbox: &Outbox, wanted: &Order, stored: &Transfer) -> anyhow::Result<()> {
+    if hold_life::is_repeat(wanted, stored) {
+        return Ok(());
+    }
+    for signer in wanted.signers.iter().filter(|it| stored.is_paid_by(it.wallet)) {
+        if outbox.find(&[signer.wallet], wanted.reference).await?.is_some() {
+            outbox.carry(signer.wallet, vec![(wanted.reference, stored.id())]).await?;
+        }
+    }
+    bail!("{}: another --expires-in", OutboxError::ReferenceInUse(stored.id()))
 }
 
 /// The transfer to pass on, with its outcome if the reference has one already.
@@ -136,10 +143,13 @@ pub async fn prepare(
     order: &Order,
 ) -> anyhow::Result<(Transfer, Option<Verdict>)> {
     let stored = match outbox {
-        Some(outbox) => outbox.store(order).await?,
+        Some(outbox) => {
+            let stored = outbox.store(order).await?;
+            check_life(&outbox, order, &stored.clone().into_transfer()).await?;
+            stored
+        }
         None => Stored::New(unsigned(order)?),
     };
-    check_life(order, &stored.clone().into_transfer())?;
     Ok(match stored {
         Stored::Settled(sent, receipt) => {
             let verdict = Verdict::new((&sent).into(), Some(&sent), Ok(receipt));
@@ -177,7 +187,7 @@ pub async fn settle(
     };
     match explaining(RUN_AGAIN.into(), outbox.submit(order, sign)).await {
         Ok((transfer, result)) => {
-            check_life(order, &transfer)?;
+            check_life(&outbox, order, &transfer).await?;
             Ok(Verdict::new((&transfer).into(), Some(&transfer), result))
         }
         Err(error) => match error.downcast_ref() {

@@ -197,6 +197,19 @@ fn each_no_that_was_told_outlasts_a_loss_and_then_its_folder() {
     folder.assert_balance("new.key", 501);
 }
 
+#[test]
+fn so_does_a_conflict_over_the_life_of_a_hold() {
+    let folder = Folder::new();
+    let (localnet, go_back) = network_that_can_go_back(&folder);
+    let hold = |life: &str| {
+        folder.run(&format!("--json hold --from {ALICE} --to {BOB} --amount 1 --resolver {BOB} --expires-in {life} --reference K"))
+    };
+    hold("60m").json(0);
+    hold("61m").assert_fails_with("another --expires-in");
+    let _localnet = go_back(localnet);
+    hold("61m").assert_fails_with("accepted a loss");
+}
+
 /// Its copy ends before the entry that is lost, and no new epoch begins. So the book shows it no loss.
 #[test]
 fn a_running_outbox_heeds_what_another_process_has_told_before_a_loss() {
