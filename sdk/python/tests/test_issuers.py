@@ -12,7 +12,10 @@ from tidewater import Forbidden, Outbox, Outcome, Wallet, reference
 def test_an_issuer_seizes_and_its_regulator_reads_that(localnet, tmp_path):
     localnet.amend("--set", "issuer_opens_USD=1", "--set", "issuer_seizes_USD=1")
     client, issuer, bob = localnet.client(), localnet.wallet("issuer"), localnet.bob
-    assert client.submit(signed(client, bob, Wallet.generate(), 500)).outcome is Outcome.NOT_OPENED
+    assert (
+        client.submit(signed(client, bob, Wallet(bytes(range(32))), 500)).outcome
+        is Outcome.NOT_OPENED
+    )
     assert client.submit(client.freeze(issuer, bob.address, "USD").signed_by(issuer)).applied
     order = replace(client.seize(issuer, bob.address, "USD", 200), reference=reference("COURT-1"))
     assert client.submit(order.signed_by(issuer)).applied

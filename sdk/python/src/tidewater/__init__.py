@@ -20,7 +20,8 @@ from .actions import (
     Policy,
     RecoveryKey,
     Release,
-    Seize, Settle,
+    Seize,
+    Settle,
     SigningKey,
 )
 from .client import Client

@@ -29,8 +29,9 @@ from .actions import (
     Policy,
     RecoveryKey,
     Release,
+    Seize,
     Setting,
-    Seize, Settle,
+    Settle,
     SigningKey,
 )
 from .committee import Committee

@@ -22,7 +22,8 @@ from .actions import (
     Pay,
     RecoveryKey,
     Release,
-    Seize, Settle,
+    Seize,
+    Settle,
     SigningKey,
     decode_action,
 )

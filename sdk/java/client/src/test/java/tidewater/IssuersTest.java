@@ -21,11 +21,11 @@ class IssuersTest {
       Wallet bob = localnet.wallet("bob");
       var amount = new Amount("USD", BigInteger.valueOf(200));
       Order toStranger = client.order(bob, new Address(Bytes.fromHex("07".repeat(32))), amount);
-      assertEquals(Outcome.NOT_OPENED, client.submit(toStranger.signedBy(bob)).outcome());
-      assertTrue(client.submit(client.freeze(issuer, bob.address(), "USD", true).signedBy(issuer)).isApplied());
+      assertEquals(Outcome.NOT_OPENED, client.submit(toStranger.signedBy(bob.signer())).outcome());
+      assertTrue(client.submit(client.freeze(issuer, bob.address(), "USD", true).signedBy(issuer.signer())).isApplied());
       Order seizure = client.seize(issuer, bob.address(), amount).withReference(Reference.of("COURT-1"));
-      assertTrue(client.submit(seizure.signedBy(issuer)).isApplied());
-      assertTrue(client.submit(client.freeze(issuer, bob.address(), "USD", false).signedBy(issuer)).isApplied());
+      assertTrue(client.submit(seizure.signedBy(issuer.signer())).isApplied());
+      assertTrue(client.submit(client.freeze(issuer, bob.address(), "USD", false).signedBy(issuer.signer())).isApplied());
 
       Client regulator = localnet.client();
       regulator.showPass(localnet.run("pass", "--member", "localnet/validator-3/governance.key", "--currency", "USD"));
@@ -36,7 +36,7 @@ class IssuersTest {
       Order payment = client.order(bob, localnet.wallet("alice").address(), amount);
       client.readAs(bob);
       var outbox = new Outbox(client, folder.resolve("outbox"));
-      assertTrue(outbox.submit(payment.withReference(seizure.reference()), it -> it.signedBy(bob)).isApplied());
+      assertTrue(outbox.submit(payment.withReference(seizure.reference()), it -> it.signedBy(bob.signer())).isApplied());
     }
   }
 }
