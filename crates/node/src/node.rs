@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
+use tidewater_ordering::LONGEST_LEAVING;
 use tidewater_protocol::Epochs;
 use tidewater_replica::{Cutter, Keeper, LogWriter, Prepared, Replica, VoteWriter};
 use tidewater_scheduler::Priority;
 use tidewater_storage::{Disk, Folder, Options, Store};
-use tidewater_validator::{Contact, Readiness};
+use tidewater_validator::{Contact, Input, Readiness};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -28,6 +29,9 @@ use crate::signer::Signer;
 use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
 use crate::turn_file::TurnFile;
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, WrapMachine, admin};
+
+/// How often a stop looks whether it may go on.
+const DRAIN_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A running validator. Dropping it stops it, and frees its ports and its data folder.
 ///
@@ -127,6 +131,23 @@ impl Node {
         let admin_runtime = admin::start(ports.admin, config, &parts).map_err(NodeError::System)?;
         log_start(config, &parts);
         Ok((Self { group, runtime, admin_runtime, parts }, made))
+    }
+
+    /// C12: sends new transfers elsewhere, passes the lead on, and hands out the receipts that clients
+    /// wait for. It begins when it is first polled, and takes at most [`LONGEST_LEAVING`].
+    pub fn drain(&self) -> impl Future<Output = ()> + use<> {
+        let parts = self.parts.clone();
+        async move {
+            parts.mailboxes.tell_core(Input::Stop);
+            let end = Instant::now() + LONGEST_LEAVING;
+            let mut is_done = false;
+            while !is_done && Instant::now() < end {
+                let waiting = parts.admission.waiting();
+                is_done = parts.queries.progress.borrow().status.may_stop(waiting);
+                // After the last look too, so that the last receipts leave.
+                tokio::time::sleep(DRAIN_INTERVAL).await;
+            }
+        }
     }
 
     /// Runs until `stop` resolves or the validator fails, and then stops it. It succeeds only if the

@@ -73,9 +73,11 @@ fn serve(
     };
     let (node, mut signals) = Node::start_with(config, hooks, after_recovery)?;
     tell_supervisor();
+    let drain = node.drain();
     let ending = node.run_until(async {
         signals.next().await;
         tracing::info!("stopping");
+        drain.await;
     });
     let Err(NodeError::Restart) = ending else { return ending };
     if signals.stop_catching().map_err(NodeError::System)? {

@@ -82,7 +82,8 @@ impl Queries {
     pub(crate) fn is_caught_up(&self) -> bool {
         let (now, fault) = (self.clock.now().uptime, self.clock.fault());
         let status = &self.progress.borrow().status;
-        status.readiness.is_caught_up() && now < status.silent_from && fault.is_none()
+        let is_well = fault.is_none() && !status.is_stopping();
+        status.readiness.is_caught_up() && now < status.silent_from && is_well
     }
 
     /// Whether it has caught up as a member. A guest only polls for commits, and is always late.

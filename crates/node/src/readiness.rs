@@ -25,6 +25,7 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
     let awaits_only_blocks = progress.status.ordering.awaits_only_blocks;
     drop(progress);
     let obstacle = match hindrance {
+        Some(Hindrance::Stopping) => "stopping",
         _ if is_stuck => "stuck",
         _ if is_shunned => "left out: members are connected, but do not speak to it in its epoch",
         _ if parts.queries.reader.is_join_outpaced() => {

@@ -59,6 +59,7 @@ pub use job::{Job, Outcome};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
 pub use safety::{Anchor, Entry, Ground, Held, Mark, Past, Pledge, Rules, Unsafe, VotingRecord};
+pub use succession::LONGEST_LEAVING;
 pub use sync_info::{Reach, SyncInfo};
 pub use ticket::Ticket;
 pub use timeout::{Timeout, TimeoutCertificate};

@@ -28,6 +28,9 @@ const MEMORY: Duration = Duration::from_secs(600);
 /// Claims that differ by less than this are as good as equal.
 const TOLERANCE: Duration = Duration::from_millis(15);
 
+/// The longest that a stop waits for the lead to move: a least stay, and a block of an idle network.
+pub const LONGEST_LEAVING: Duration = Duration::from_secs(4);
+
 /// A validator that is fit to lead, and the quorum round trip that it claims.
 pub(crate) type Contender = (ValidatorIndex, Duration);
 

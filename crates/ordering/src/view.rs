@@ -30,6 +30,8 @@ pub(crate) struct View {
     pub leader: Option<ValidatorIndex>,
     /// When the round became an election, if the one before it timed out.
     pub election_began_at: Option<Uptime>,
+    /// Since when this validator may be stopped at any moment, if so.
+    pub leaving_since: Option<Uptime>,
     pub safety: Safety,
     pub timing: Timing,
     pub peers: Peers,
@@ -92,6 +94,12 @@ impl View {
             return Uptime::NEVER;
         }
         self.election_began_at.map_or(Uptime(0), |began_at| began_at + SHORTEST_STAY)
+    }
+
+    /// L3: by when every peer has pinged a validator that is leaving, and heard that it claims nothing.
+    /// A block that names it all the same has come by then.
+    pub fn leave_known_at(&self) -> Option<Uptime> {
+        Some(self.leaving_since? + self.peers.interval() + 2 * self.timing.quorum_round_trip())
     }
 
     /// Who will propose the next block. Nobody knows while an election is open.

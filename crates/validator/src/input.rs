@@ -51,6 +51,8 @@ pub enum Input {
     /// The operator wants to stop this validator, and asks for a turn at maintenance (C10).
     /// Those who stay must also be enough for the next committee.
     TurnWanted(Box<NextQuorum>),
+    /// The process has been told to stop, and waits for [`Status::may_stop`](crate::Status::may_stop) (C12).
+    Stop,
     /// A job finished.
     Done(JobOutcome),
     /// The voting records up to this sequence number are synced.

@@ -55,6 +55,8 @@ pub struct Status {
     pub readiness: Readiness,
     /// Why it cannot take part, unless it can (C11).
     pub hindrance: Option<Hindrance>,
+    /// Whether it has a turn or is stopping, and the lead has gone elsewhere if it could (L3).
+    pub has_given_up_lead: bool,
     /// The peers whose votes have lately come. A guest hears none.
     pub voting_peers: SignerSet,
     /// From this time on it is behind, unless it has seen another commit.
@@ -75,4 +77,21 @@ pub struct Status {
     pub dissemination: dissemination::Status,
     /// Rounds and votes.
     pub ordering: ordering::Status,
+}
+
+impl Status {
+    /// C12: whether a validator that was told to stop would spare nobody a delay by staying. So many
+    /// transfers are `waiting` for their receipts here.
+    pub fn may_stop(&self, waiting: usize) -> bool {
+        let dissemination::Status { queued_bytes, in_flight_bytes, handed_off_bytes, .. } =
+            self.dissemination;
+        let has_finished = waiting == 0 && queued_bytes + in_flight_bytes + handed_off_bytes == 0;
+        (self.is_stopping() && self.has_given_up_lead && has_finished)
+            || !self.readiness.is_caught_up()
+    }
+
+    /// Whether it has been told to stop.
+    pub fn is_stopping(&self) -> bool {
+        self.hindrance == Some(Hindrance::Stopping)
+    }
 }

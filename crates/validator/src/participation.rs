@@ -14,6 +14,8 @@ const VOTE_LIFETIME: Duration = Duration::from_secs(5);
 /// Why a validator cannot take part. For a guest, why it could not if it had a seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hindrance {
+    /// It has been told to stop (C12).
+    Stopping,
     /// It has accepted a loss, and waits for other members (S11).
     Recovering,
     /// Its mark is lost (S8).

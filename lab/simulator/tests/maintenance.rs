@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use tidewater_scenario::{FaultKind, FaultPlan};
 use tidewater_simulator::{Run, Scenario, simulate};
-use tidewater_testkit::expect_failure;
 
 fn sound(scenario: &Scenario) -> Run {
     let run = simulate(scenario, None);
@@ -26,16 +25,11 @@ fn elections(run: &Run) -> usize {
 fn l3_no_round_fails_while_all_validators_are_restarted() {
     let waves =
         "[[fault]]\nat_s = 4\nfor_s = 3\nkind = 'restart'\nwho = 'all'\nwaves = 8\nevery_s = 8";
-    expect_failure("leaders-1", "elections", || {
-        for (validators, seed) in [(4, 0), (7, 1), (16, 2), (16, 3)] {
-            let run = sound(&with_faults(Scenario::calm(validators, seed), waves));
-            assert_eq!(
-                run.effects[&FaultKind::Restart]["processes told to stop"],
-                validators as u64
-            );
-            assert_eq!(elections(&run), 0, "elections among {validators}, in seed {seed}");
-        }
-    });
+    for (validators, seed) in [(4, 0), (7, 1), (16, 2), (16, 3)] {
+        let run = sound(&with_faults(Scenario::calm(validators, seed), waves));
+        assert_eq!(run.effects[&FaultKind::Restart]["processes told to stop"], validators as u64);
+        assert_eq!(elections(&run), 0, "elections among {validators}, in seed {seed}");
+    }
 }
 
 /// All are equally far apart, so only the host can be the reason.

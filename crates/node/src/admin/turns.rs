@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
+use tidewater_ordering::LONGEST_LEAVING;
 use tidewater_protocol::{Committee, NextQuorum, SignerSet};
 use tidewater_validator::{Input, LONGEST_ATTEMPT, TIME_TO_STOP};
+use tokio::time::timeout;
 
 use super::{Admin, run_blocking};
 use crate::parts::Parts;
@@ -56,6 +58,9 @@ async fn take_turn(admin: &Arc<Admin>) -> Result<String, String> {
                 "too few members stay, as when it is another's turn, or a link between two is down"
             }
         })?;
+    // L3. Only the first answers of a turn wait, so the operator still has the whole time to stop.
+    let mut progress = parts.queries.progress.clone();
+    _ = timeout(LONGEST_LEAVING, progress.wait_for(|it| it.status.has_given_up_lead)).await;
     // From here on it declares nothing. But it may just have, for an amendment that came meanwhile.
     if !next_quorum(admin, committee).await?.is_met_by(&staying) {
         return Err(AMENDMENT_NEEDS_IT.into());
@@ -89,5 +94,5 @@ async fn ask_peers(parts: &Parts, next: NextQuorum) -> Option<SignerSet> {
         let offer = progress.wait_for(|it| it.status.history.staying.is_some()).await;
         offer.ok()?.status.history.staying.clone()
     };
-    tokio::time::timeout(LONGEST_ATTEMPT, offered).await.ok()?
+    timeout(LONGEST_ATTEMPT, offered).await.ok()?
 }

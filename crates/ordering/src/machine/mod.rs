@@ -26,7 +26,7 @@ use crate::proposals::{ProposalInbox, Slots};
 use crate::proposer::Proposer;
 use crate::roll_call::RollCall;
 use crate::safety::Safety;
-use crate::succession::{Contender, Succession};
+use crate::succession::{Contender, LONGEST_LEAVING, Succession};
 use crate::timing::Timing;
 use crate::view::View;
 use crate::votes::{SyncInbox, TimeoutCollector, VoteCollector};
@@ -87,6 +87,7 @@ impl Ordering {
             round: safety.sync_info().round(),
             leader: None,
             election_began_at: None,
+            leaving_since: None,
             safety,
             timing: Timing::new(config, &committee),
             peers: Peers::new(&committee, now),
@@ -135,6 +136,23 @@ impl Ordering {
     /// Tells how much further apart blocks should be, because work queues here (L2).
     pub fn set_pace(&mut self, pace: Duration) {
         self.view.timing.pace = pace;
+    }
+
+    /// Tells whether this validator may be stopped at any moment. It then claims nothing, so it passes
+    /// the lead on, and nobody names it (L3).
+    pub fn set_leaving(&mut self, now: Uptime, is_leaving: bool) {
+        self.view.leaving_since = is_leaving.then(|| self.view.leaving_since.unwrap_or(now));
+    }
+
+    /// Whether it is leaving, and has done what it can to spare the others an election.
+    pub fn may_leave(&self, now: Uptime) -> bool {
+        let view = &self.view;
+        let leads = [view.leader, view.next_proposer()].contains(&Some(view.me));
+        let has_no_heir = || contenders(&self.blocks, &self.votes, &self.timeouts, view).is_empty();
+        let is_known = view.committee.size() == 1 || view.leave_known_at() <= Some(now);
+        view.leaving_since.is_some_and(|since| {
+            now >= since + LONGEST_LEAVING || (is_known && (!leads || has_no_heir()))
+        })
     }
 
     /// The first height committed above the rounds that were sat out after the start.
@@ -219,7 +237,7 @@ impl Ordering {
 /// The quorum round trip that this validator claims, if it could lead right now.
 fn own_claim(blocks: &BlockStore, view: &View) -> Option<Duration> {
     let is_fit = blocks.rejoined_at().is_some() && !blocks.is_lagging(view) && view.takes_part();
-    view.peers.own_claim().filter(|_| is_fit)
+    view.peers.own_claim().filter(|_| is_fit && view.leaving_since.is_none())
 }
 
 /// Everyone who has lately said that it is fit to lead, and has not shown otherwise.

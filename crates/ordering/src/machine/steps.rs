@@ -25,6 +25,7 @@ impl Ordering {
         self.vote();
         self.pool.advance(self.blocks.chain(), &self.view, &mut self.out);
         self.lead();
+        self.view.leave_known_at().into_iter().for_each(|at| _ = self.out.is_due(at));
         self.probe();
         self.watch_leader();
         self.timeouts.check(&self.view, &mut self.out);

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_ordering::Message;
+use tidewater_ordering::{LONGEST_LEAVING, Message};
+use tidewater_protocol::Uptime;
 use tidewater_testkit::expect_failure;
 
 use crate::network::{Network, ms};
@@ -149,4 +150,76 @@ fn l4_a_leader_that_freezes_for_half_a_second_is_not_deposed() {
         }
         assert_eq!(network.failed_rounds(), failed_rounds);
     }
+}
+
+fn set_leaving(network: &mut Network, index: u16, is_leaving: bool) {
+    let now = Uptime(network.now.0);
+    network.node_mut(index).machine.as_mut().unwrap().set_leaving(now, is_leaving);
+}
+
+fn may_leave(network: &Network, index: u16) -> bool {
+    network.machine(index).may_leave(Uptime(network.now.0))
+}
+
+/// The leader may name one of them, which must then pass the lead on too.
+#[test]
+fn l3_the_next_three_leaders_leave_together_and_no_round_fails() {
+    for wait_ms in [0, 300, 600, 900] {
+        let mut network = settled(31);
+        network.run(ms(wait_ms));
+        let (leaders, failed_rounds) = (network.leaders(), network.failed_rounds());
+        let (mut leaving, staying) = (leaders[..3].to_vec(), &leaders[3..]);
+        leaving.iter().for_each(|&index| set_leaving(&mut network, index, true));
+        let end = network.now + LONGEST_LEAVING;
+        while !leaving.is_empty() {
+            assert!(network.now < end, "{leaving:?} wait for the limit");
+            network.load(&staying[..1], ms(100));
+            let gone = Vec::from_iter(leaving.extract_if(.., |it| may_leave(&network, *it)));
+            gone.into_iter().for_each(|index| network.crash(index));
+        }
+        network.load(&staying[..1], ms(35_000));
+        assert_eq!(network.failed_rounds(), failed_rounds);
+    }
+}
+
+#[test]
+fn l3_a_leader_whose_turn_lapses_claims_again() {
+    let mut network = Network::local(4);
+    let leader = network.leader();
+    set_leaving(&mut network, leader, true);
+    network.within(LONGEST_LEAVING, |it| may_leave(it, leader));
+    let height = network.log.len();
+    let has_led =
+        |it: &Network| it.log[height + 1..].iter().any(|it| it.header().proposer.0 == leader);
+    network.run(ms(130_000));
+    assert!(!has_led(&network));
+    set_leaving(&mut network, leader, false);
+    assert!(!may_leave(&network, leader));
+    network.run(ms(130_000));
+    assert!(has_led(&network));
+}
+
+/// Otherwise liars would get the lead, and so a try, more often.
+#[test]
+fn l3_a_leader_with_a_long_least_stay_keeps_the_lead_and_may_still_leave() {
+    let mut network = Network::local(4);
+    let (deposed, failed_rounds) = (network.leader(), network.failed_rounds());
+    network.meddle(move |letter| {
+        letter.is_lost = letter.from == deposed && matches!(letter.message, Message::Proposal(_));
+    });
+    network.within(ms(5_000), |it| it.failed_rounds() > failed_rounds);
+    network.run(ms(3_000));
+    let winner = network.leader();
+    set_leaving(&mut network, winner, true);
+    network.run(LONGEST_LEAVING - ms(1));
+    assert!(!may_leave(&network, winner));
+    network.run(ms(1));
+    assert!(may_leave(&network, winner) && network.leader() == winner);
+}
+
+#[test]
+fn l3_when_all_leave_together_nobody_waits_for_an_heir() {
+    let mut network = Network::local(4);
+    network.everyone().into_iter().for_each(|index| set_leaving(&mut network, index, true));
+    network.within(ms(1_500), |it| it.everyone().into_iter().all(|index| may_leave(it, index)));
 }

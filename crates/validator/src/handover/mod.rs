@@ -51,6 +51,7 @@ pub struct Carryover {
     pub(crate) vitals: ReadinessTracker,
     pub(crate) refill_blocks: Option<u64>,
     pub(crate) turn: Turn,
+    pub(crate) is_stopping: bool,
     pub(crate) drawn: crate::history::Drawn,
     /// The least lag since a join, and when it was reached.
     pub(crate) least_lag: Option<(Duration, Uptime)>,

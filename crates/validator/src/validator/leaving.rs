@@ -38,6 +38,7 @@ impl Validator {
                 actions.push(Action::Report(Event::Admission { ticket, verdict }));
             }
             Input::Signed(it @ Unsigned::Handover(_), own) => self.on_signed(it, own, actions),
+            Input::Stop => self.is_stopping = true,
             Input::Refill(blocks_left) => self.wholeness.on_refill(blocks_left),
             Input::Reviewed(ticket) => self.wholeness.on_reviewed(now, ticket),
             Input::Written(written) => {
@@ -81,6 +82,7 @@ impl Validator {
             vitals: self.vitals.clone(),
             refill_blocks: self.wholeness.refill_blocks(),
             turn: self.wholeness.turn.clone(),
+            is_stopping: self.is_stopping,
             drawn: self.history_server.allowance.drawn(&self.committee),
             least_lag: self.joiner.least_lag,
             deposed_at: self.ordering.iter().flat_map(|it| it.deposed_at()).collect(),

@@ -109,7 +109,7 @@ impl Validator {
         message: Message,
         actions: &mut Vec<Action>,
     ) {
-        use dissemination::Message::Served;
+        use dissemination::Message::{Decline, HandOff, Served};
         use tidewater_ordering::Message::{CommitVote, Vote};
         if matches!(message, Message::Ordering(Vote(_) | CommitVote(_))) {
             self.votes.on_vote(now, peer);
@@ -118,6 +118,9 @@ impl Validator {
             self.prefix.on_vote(now, peer, vote, actions);
         }
         match message {
+            Message::Dissemination(HandOff(parcel)) if self.is_stopping => {
+                actions.push(Action::send_to(peer, Message::Dissemination(Decline(parcel.number))));
+            }
             Message::Dissemination(it)
                 if self.ordering.is_some() || matches!(it, Served { .. }) =>
             {

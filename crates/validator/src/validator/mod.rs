@@ -67,6 +67,8 @@ pub struct Validator {
     declarations: handover::Declarations,
     /// Set once the epoch is known to have ended.
     departure: Option<handover::Departure>,
+    /// Whether it has been told to stop (C12).
+    is_stopping: bool,
     /// Left from the start, which has nowhere to put actions.
     from_start: Vec<Action>,
     /// What the two inner machines have asked for, until it is relayed.
@@ -128,6 +130,7 @@ impl Machine for Validator {
     fn status(&self) -> Status {
         let ordering = self.ordering.as_ref();
         Status {
+            has_given_up_lead: ordering.is_none_or(|it| it.may_leave(self.now.uptime)),
             readiness: self.vitals.readiness(),
             hindrance: self.hindrance(),
             voting_peers: self.votes.voters(self.now.uptime),
@@ -189,6 +192,7 @@ impl Validator {
                 self.wholeness.turn.require(*next);
                 self.wholeness.turn.on_wanted(now);
             }
+            Input::Stop => self.is_stopping = true,
             Input::Done(outcome) => self.on_done(now, outcome, actions),
             Input::Persisted(sequence) => {
                 self.votes.on_persisted(now, sequence);
@@ -256,6 +260,7 @@ impl Validator {
         let ordering = self.ordering.as_ref();
         let has_forgotten = ordering.is_some_and(Ordering::has_forgotten);
         Some(match self.vitals.readiness() {
+            _ if self.is_stopping => Hindrance::Stopping,
             _ if ordering.is_some_and(Ordering::is_recovering) => Hindrance::Recovering,
             _ if has_forgotten && self.signer.loss().is_some() => Hindrance::MarkLost,
             _ if has_forgotten && self.signer.is_present() => Hindrance::BehindMark,
@@ -274,6 +279,7 @@ impl Validator {
     /// Why no transfer is taken now, if so.
     fn refusal(&self, now: Uptime) -> Option<Refusal> {
         let is_unfit = self.ordering.is_none()
+            || self.is_stopping
             || self.results.race.is_outrun(now)
             || self.chain.is_log_stalled(now);
         (self.vitals.readiness().refusal())

@@ -39,6 +39,8 @@ impl Validator {
         self.joiner.sealed = self.seals.checkpoint_ahead();
         self.joiner.observe(self.chain.executed(), is_caught_up, actions);
         self.wholeness.turn.advance(now, self.committee.quorum(), actions);
+        let is_leaving = self.is_stopping || self.wholeness.turn.is_held();
+        self.ordering.iter_mut().for_each(|ordering| ordering.set_leaving(now, is_leaving));
         // Final blocks that the disk has not taken are lost with this process, so they are no copy.
         let is_stored = !self.chain.is_refused() && !self.chain.is_log_stalled(now);
         self.wholeness.review(now, is_caught_up && is_stored, actions);

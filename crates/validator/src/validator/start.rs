@@ -83,6 +83,7 @@ impl Validator {
             handover: handover::Collector::new(committee.clone(), me),
             declarations: handover::Declarations::new(committee.clone()),
             departure: None,
+            is_stopping: restored.carryover.is_stopping,
             from_start: Vec::new(),
             from_dissemination,
             from_ordering: Vec::new(),

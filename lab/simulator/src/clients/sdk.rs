@@ -231,6 +231,7 @@ impl Sdk {
             None => CONNECT_TIMEOUT,
         };
         let checked = match host.process.as_ref().filter(|_| is_answered) {
+            Some(_) if host.is_stopping() => CheckResult::Behind,
             Some(process) if process.readiness.is_caught_up() => CheckResult::Up,
             Some(_) => CheckResult::Behind,
             None => CheckResult::Silent,

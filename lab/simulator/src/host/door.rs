@@ -31,6 +31,10 @@ impl Door {
         Self { host, lies: ClientLies::new(kit.clone(), plot), admission, swept_at: Uptime(0) }
     }
 
+    pub(super) fn waiting(&self) -> usize {
+        self.admission.waiting()
+    }
+
     pub(super) fn enter_epoch(&mut self, kit: &Kit) {
         if !kit.committee.contains(kit.signer.index()) {
             self.admission.leave_committee();
