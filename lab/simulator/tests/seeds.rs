@@ -53,8 +53,10 @@ fn four_validators_keep_every_promise_under_every_kind_of_fault() {
     assert!(!summary.faults.contains_key(&FaultKind::WipeInTurn));
     // Drawn hosts have no cores to take away. The starved situations do.
     assert!(!summary.faults.contains_key(&FaultKind::SlowCpu));
+    // Planned stops are in `maintenance.rs`.
+    assert!(!summary.faults.contains_key(&FaultKind::Restart));
     // Changes, and the lies about them, are drawn in `handovers.rs`.
-    assert_eq!(summary.faults.len(), FaultKind::LieToClients as usize - 6);
+    assert_eq!(summary.faults.len(), FaultKind::LieToClients as usize - 7);
     assert_eq!(summary.idle_faults(), []);
     for lie in ["badly signed batches", "false proofs", "bad shares", "garbled messages"] {
         assert!(summary.faults[&FaultKind::Forge].contains_key(lie), "no forger got to {lie}");
