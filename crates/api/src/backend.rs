@@ -5,12 +5,12 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
-    LatestGovernance, Position, Signatory, Timestamp, Transfer, TransferId, Uptime,
+    LatestGovernance, Position, Signatory, Timestamp, Transfer, TransferId, Uptime, WalletId,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage, BookQuery,
     HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, RecordsQuery, Refusal,
-    SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, SurveyAnswer, SurveyQuery,
 };
 
 use crate::{Answers, Caller};
@@ -95,9 +95,12 @@ pub trait Backend: Send + Sync + 'static {
     /// The members of the newest epoch that it knows.
     fn committee(&self) -> Arc<Committee>;
 
-    /// Whether this is the wallet's signing key or its recovery key. It says no only if it is current.
-    async fn is_present_key(&self, caller: &Caller, signer: Signatory)
-    -> Result<bool, Unavailable>;
+    /// Whether each is its wallet's signing key or recovery key. It says no only if it is current.
+    async fn are_present_keys(
+        &self,
+        caller: &Caller,
+        signers: Arc<[Signatory]>,
+    ) -> Result<bool, Unavailable>;
 
     /// Fails if the other members may have gone on without it. Its handovers may then be void (H11).
     async fn confirm_handovers(&self) -> Result<(), Unavailable> {
@@ -153,7 +156,15 @@ pub trait Backend: Send + Sync + 'static {
     /// The head of a wallet's book.
     async fn book(&self, caller: &Caller, query: BookQuery) -> Result<BookAnswer, Unavailable>;
 
-    /// A page of that book. The query's range is not empty, and its limit is not 0.
+    /// The ends of these wallets' books and statements.
+    async fn survey(
+        &self,
+        caller: &Caller,
+        wallets: Arc<[WalletId]>,
+        query: SurveyQuery,
+    ) -> Result<SurveyAnswer, Unavailable>;
+
+    /// A page of a book. The query's range is not empty, and its limit is not 0.
     async fn book_entries(
         &self,
         caller: &Caller,

@@ -1,11 +1,13 @@
 //! The `[api]` table of a validator's configuration.
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tidewater_protocol::WalletId;
 
 use crate::copies::Copies;
 
@@ -39,6 +41,8 @@ pub struct ApiConfig {
     /// What each address without a credential may use. Left out, it is
     /// [`Limits::LOCAL`] on loopback and [`Limits::STRANGER`] anywhere else.
     pub anonymous: Option<Limits>,
+    /// What all credentials that are limited to wallets may use together. Left out, it is [`Limits::ALL_SPONSORED`].
+    pub sponsored: Option<Limits>,
     /// The clients that hold a credential.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clients: Vec<Credential>,
@@ -60,6 +64,7 @@ impl ApiConfig {
             max_connections: 2048,
             tls: None,
             anonymous: None,
+            sponsored: None,
             clients: Vec::new(),
         }
     }
@@ -77,13 +82,19 @@ impl ApiConfig {
 
     /// The most memory that all clients together can tie up, beside their connections.
     pub fn most_held_bytes(&self) -> u64 {
-        let credentials = self.clients.iter().map(|client| client.limits);
+        let own = self.clients.iter().filter(|it| it.wallets.is_none()).map(Credential::limits);
+        let sponsored = self.clients.iter().find(|it| it.wallets.is_some());
+        let credentials = own.chain(sponsored.map(|_| self.sponsored_limits()));
         let bytes_of = |limits: Limits| {
             let in_flight = limits.transfers_in_flight as usize;
             limits.held_bytes() + PAGES_BYTES + (ANSWER_BYTES + Copies::BYTES_EACH) * in_flight
         };
         let all = credentials.chain([self.anonymous_limits().of_all_strangers()]);
         all.map(bytes_of).sum::<usize>() as u64
+    }
+
+    pub(crate) fn sponsored_limits(&self) -> Limits {
+        self.sponsored.unwrap_or(Limits::ALL_SPONSORED)
     }
 
     pub(crate) fn anonymous_limits(&self) -> Limits {
@@ -111,15 +122,28 @@ pub struct Credential {
     /// Only the hash is kept, so the configuration holds no secret.
     #[serde(with = "hex")]
     pub token_sha256: [u8; 32],
-    /// What the client may use, over all of its connections.
-    #[serde(default = "Limits::credential")]
-    pub limits: Limits,
+    /// The only wallets that it opens, for a firm that this member sponsors. Left out, it opens all, and the log.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wallets: Option<BTreeSet<WalletId>>,
+    /// What the client may use, over all of its connections. See [`Self::limits`].
+    pub limits: Option<Limits>,
 }
 
 impl Credential {
     /// The credential that `token` unlocks.
     pub fn new(name: &str, token: &str, limits: Limits) -> Self {
-        Self { name: name.to_owned(), token_sha256: Sha256::digest(token).into(), limits }
+        Self {
+            name: name.to_owned(),
+            token_sha256: Sha256::digest(token).into(),
+            wallets: None,
+            limits: Some(limits),
+        }
+    }
+
+    /// Left out, they are [`Limits::SPONSORED`] if it is limited to wallets, and else [`Limits::CREDENTIAL`].
+    pub fn limits(&self) -> Limits {
+        let default = if self.wallets.is_some() { Limits::SPONSORED } else { Limits::CREDENTIAL };
+        self.limits.unwrap_or(default)
     }
 }
 
@@ -159,9 +183,16 @@ impl Limits {
     pub const STRANGER: Self =
         Self { transfers_per_s: 2_000, transfers_in_flight: 8_000, reads_per_s: 200, calls: 16 };
 
-    fn credential() -> Self {
-        Self::CREDENTIAL
-    }
+    /// A firm without a validator.
+    pub const SPONSORED: Self = Self {
+        transfers_per_s: 10_000,
+        transfers_in_flight: 30_000,
+        reads_per_s: 5_000,
+        calls: 64,
+    };
+
+    /// All of those together: what one firm's own systems may send, and reads and calls for 500 firms.
+    pub const ALL_SPONSORED: Self = Self { reads_per_s: 100_000, calls: 4096, ..Self::CREDENTIAL };
 
     /// The most that a client's unread requests and untaken answers may hold.
     pub(crate) fn held_bytes(self) -> usize {

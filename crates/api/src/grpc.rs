@@ -77,6 +77,36 @@ impl Tidewater for Grpc {
         Ok(Response::new(service.transfer(id).await?.into()))
     }
 
+    async fn get_transfers(
+        &self,
+        request: Request<proto::GetTransfersRequest>,
+    ) -> Reply<proto::GetTransfersResponse> {
+        let (service, message) = open(request);
+        let ids = message.ids.into_iter().map(|it| TransferId::try_from(&it[..]));
+        let ids =
+            ids.collect::<Result<_, _>>().map_err(|_| CallError::from(Malformed("transfer id")))?;
+        let answers = service.transfers(ids).await?.into_iter().map(Into::into).collect();
+        Ok(Response::new(proto::GetTransfersResponse { answers }))
+    }
+
+    async fn get_survey(
+        &self,
+        request: Request<proto::GetSurveyRequest>,
+    ) -> Reply<proto::GetSurveyResponse> {
+        let (service, message) = open(request);
+        let (surveyed, query) = message.try_into().map_err(CallError::from)?;
+        Ok(Response::new(service.survey(surveyed, query).await?.into()))
+    }
+
+    async fn get_results(
+        &self,
+        request: Request<proto::GetResultsRequest>,
+    ) -> Reply<proto::GetResultsResponse> {
+        let (service, message) = open(request);
+        let results = service.results(Position(message.position)).await?;
+        Ok(Response::new(proto::GetResultsResponse { results: results.as_ref().map(Into::into) }))
+    }
+
     async fn get_balance(
         &self,
         request: Request<proto::GetBalanceRequest>,

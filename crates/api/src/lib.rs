@@ -36,5 +36,6 @@ pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage,
     BookQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, Origin, Reason,
     RecordsQuery, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    SurveyAnswer, SurveyQuery,
 };
 pub use tls::{Certificate, TlsError};

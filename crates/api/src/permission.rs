@@ -9,8 +9,8 @@ use std::time::SystemTime;
 
 use axum::http::{HeaderMap, Uri};
 use tidewater_protocol::{
-    BoundPass, Configuration, Currency, Pass, PublicKey, Scope, Signatory, ValidatorPublicKey,
-    WalletId,
+    BoundPass, Configuration, Currency, Pass, PublicKey, Scope, Signatory, Timestamp,
+    ValidatorPublicKey, WalletId,
 };
 
 use crate::error::CallError;
@@ -108,16 +108,20 @@ impl Permission {
         backend: &dyn Backend,
         caller: &Caller,
     ) -> Result<(), CallError> {
-        // No account can have such an id. Clients read its balance to learn the ledger's time (K7).
-        let is_nobodys = matches!(subject, Subject::Wallet(wallet) | Subject::Account(wallet, _) if wallet.is_weak());
+        let is_free = match subject {
+            Subject::Log => caller.reads_all(),
+            // No account can have a weak id. Clients read its balance to learn the ledger's time (K7).
+            Subject::Wallet(wallet) | Subject::Account(wallet, _) => {
+                wallet.is_weak() || caller.reads(wallet)
+            }
+            Subject::Freeze(wallet, _) => caller.reads(wallet),
+        };
         let committee = backend.committee();
-        if is_nobodys || caller.has_credential() || self.openness.holds(committee.configuration()) {
+        if is_free || self.openness.holds(committee.configuration()) {
             return Ok(());
         }
         let pass = self.pass?;
-        if pass.expiry() < backend.date().max(SystemTime::now().into()) {
-            return Err(Denial::Expired.into());
-        }
+        check_expiry(pass.expiry(), backend)?;
         if let Some(bound) = self.bound.as_ref().filter(|_| self.signer.get().is_none()) {
             check_audience(bound.audience, backend)?;
         }
@@ -151,7 +155,9 @@ impl Permission {
         };
         let is_right_key = match wallet {
             _ if may_be_members && is_members() => true,
-            Some(wallet) if backend.is_present_key(caller, Signatory { wallet, key }).await? => {
+            Some(wallet)
+                if backend.are_present_keys(caller, [Signatory { wallet, key }].into()).await? =>
+            {
                 true
             }
             _ => {
@@ -163,8 +169,15 @@ impl Permission {
     }
 }
 
+pub(crate) fn check_expiry(expiry: Timestamp, backend: &dyn Backend) -> Result<(), Denial> {
+    (expiry >= backend.date().max(SystemTime::now().into())).then_some(()).ok_or(Denial::Expired)
+}
+
 /// A key that no member has may be this one's last or next, so that is no denial.
-fn check_audience(audience: ValidatorPublicKey, backend: &dyn Backend) -> Result<(), CallError> {
+pub(crate) fn check_audience(
+    audience: ValidatorPublicKey,
+    backend: &dyn Backend,
+) -> Result<(), CallError> {
     let (committee, status) = (backend.committee(), backend.status());
     let index =
         committee.configuration().validators.iter().position(|it| it.public_key == audience);

@@ -8,11 +8,12 @@ use tidewater_api::{
     Answers, ApiConfig, Backend, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer,
     BookEntriesQuery, BookPage, BookQuery, Caller, ClientId, LogQuery, LogRecord, Lookup,
     NodeStatus, RecordsQuery, Server, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
-    Unavailable, async_trait,
+    SurveyAnswer, SurveyQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
     Balance, Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
     LatestGovernance, Pass, Position, Scope, Signatory, Timestamp, Transfer, TransferId, Uptime,
+    WalletId,
 };
 use tidewater_rpc::{HoldAnswer, HoldQuery, Refusal};
 use tidewater_scheduler::Readers;
@@ -56,7 +57,7 @@ impl Backend for Lagging {
     fn governance(&self) -> Arc<Governance> {
         Arc::new(Governance::new(&TestNetwork::with_real_keys(self.state().members).committee))
     }
-    async fn is_present_key(&self, _: &Caller, _: Signatory) -> Result<bool, Unavailable> {
+    async fn are_present_keys(&self, _: &Caller, _: Arc<[Signatory]>) -> Result<bool, Unavailable> {
         Ok(self.state().has_wallets_key)
     }
     fn date(&self) -> Timestamp {
@@ -116,6 +117,14 @@ impl Backend for Lagging {
         unreachable!()
     }
     async fn wait_for_position(&self, _: Position) -> Position {
+        unreachable!()
+    }
+    async fn survey(
+        &self,
+        _: &Caller,
+        _: Arc<[WalletId]>,
+        _: SurveyQuery,
+    ) -> Result<SurveyAnswer, Unavailable> {
         unreachable!()
     }
     async fn book(&self, _: &Caller, _: BookQuery) -> Result<BookAnswer, Unavailable> {

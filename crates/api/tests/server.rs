@@ -17,12 +17,12 @@ use tidewater_api::{
     Answer, Answers, ApiConfig, Backend, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer,
     BookEntriesQuery, BookPage, BookQuery, Caller, ClientId, Credential, Limits, LogQuery,
     LogRecord, Lookup, NodeStatus, RecordsQuery, Server, SettingsAnswer, SettingsQuery,
-    StatementPage, StatementQuery, Unavailable, async_trait, json,
+    StatementPage, StatementQuery, SurveyAnswer, SurveyQuery, Unavailable, async_trait, json,
 };
 use tidewater_protocol::{
     Action, Batch, BatchDigest, BookEntry, Currency, Digest, EpochShare, Epochs, Genesis,
     Governance, Head, Height, LatestGovernance, Outcome, Position, Timestamp, Transfer, TransferId,
-    Uptime,
+    Uptime, WalletId,
 };
 use tidewater_rpc::proto::tidewater_client::TidewaterClient;
 use tidewater_rpc::proto::{FollowLogRequest, SubmitRequest};
@@ -126,10 +126,10 @@ impl Backend for Notes {
         static COMMITTEE: OnceLock<Arc<tidewater_protocol::Committee>> = OnceLock::new();
         COMMITTEE.get_or_init(|| TestNetwork::new(1).committee).clone()
     }
-    async fn is_present_key(
+    async fn are_present_keys(
         &self,
         _: &Caller,
-        _: tidewater_protocol::Signatory,
+        _: Arc<[tidewater_protocol::Signatory]>,
     ) -> Result<bool, Unavailable> {
         unreachable!()
     }
@@ -194,6 +194,14 @@ impl Backend for Notes {
         position + if self.is_followed_closely.load(Relaxed) { 1 } else { 1_000_000 }
     }
     async fn statement(&self, _: &Caller, _: StatementQuery) -> Result<StatementPage, Unavailable> {
+        unreachable!()
+    }
+    async fn survey(
+        &self,
+        _: &Caller,
+        _: Arc<[WalletId]>,
+        _: SurveyQuery,
+    ) -> Result<SurveyAnswer, Unavailable> {
         unreachable!()
     }
     async fn book(&self, _: &Caller, _: BookQuery) -> Result<BookAnswer, Unavailable> {

@@ -143,6 +143,12 @@ impl ReadError {
         }
     }
 
+    /// Whether the validator has found fault with the request, or with its pass.
+    pub(crate) fn is_refused_outright(&self) -> bool {
+        use tonic::Code::{InvalidArgument, PermissionDenied};
+        matches!(self, Self::Call(it) if matches!(it.code(), InvalidArgument | PermissionDenied))
+    }
+
     /// How long the validator says that this client stays over its limit.
     pub(crate) fn over_limit_for(&self) -> Option<Duration> {
         let Self::Call(status) = self else { return None };

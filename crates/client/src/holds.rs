@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{
     Action, Balance, HoldTerms, Order, Outcome, Secret, Signatory, Timestamp, Transfer, TransferId,
     WalletId,
@@ -12,9 +11,6 @@ use tidewater_rpc::LogRecord;
 use crate::reads::Start;
 use crate::waits::POLL_INTERVAL;
 use crate::{Client, NotInLog, ReadError, Resolution};
-
-/// How many holds are looked up at once. More would only meet the validators' limit on reads.
-const LOOKUPS_AT_ONCE: usize = 8;
 
 /// A hold that has been placed. It may have ended since.
 #[derive(Clone, Debug)]
@@ -59,14 +55,15 @@ impl Client {
         &self,
         records: impl IntoIterator<Item = &'a mut LogRecord>,
     ) -> Result<(), ReadError> {
-        let mut lookups = Vec::new();
-        for (record, id) in pair_holds(records) {
-            lookups.push(async move {
-                record.hold = Some(self.logged(id).await?.transfer);
-                Ok(())
+        let (endings, ids): (Vec<_>, Vec<_>) = pair_holds(records).into_iter().unzip();
+        let mut found = self.lookup_all(&ids).await.unwrap_or_default().into_iter();
+        for (record, id) in endings.into_iter().zip(ids) {
+            record.hold = Some(match found.next() {
+                Some(Resolution::Settled(hold, _)) => hold,
+                _ => self.logged(id).await?.transfer,
             });
         }
-        stream::iter(lookups).buffer_unordered(LOOKUPS_AT_ONCE).try_collect().await
+        Ok(())
     }
 
     /// The record of a transfer that is known to be in the log. It waits for validators that lag.

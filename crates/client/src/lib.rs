@@ -74,7 +74,8 @@ pub use outbox::{EarlierOrder, Outbox, OutboxAnswer, OutboxError, Scope, Stored,
 pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use proof::{Proof, ProofError, Proven};
 pub use reads::{
-    Bookmark, Checkpoint, Follower, NotInLog, Resolution, StatementEvidence, WalletFollower,
+    Bookmark, Checkpoint, Findings, Follower, NotInLog, Resolution, StatementEvidence, Stretch,
+    Survey, WalletFollower, WalletsFollower,
 };
 pub use refresh::MAX_AGE as MAX_HANDOVER_DELAY;
 pub use saved_handovers::{Forgery, SavedHandovers};
@@ -82,6 +83,7 @@ pub use signer::{SignError, Signer};
 pub use statement::{AccountStatement, StatementLine, harmless_cell};
 pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
-    Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, SurveyAnswer,
+    SurveyQuery, Surveyed,
 };
 pub use validator::Validator;

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{NetworkId, Pass, Scope, Timestamp, WalletId, WalletKey};
+use tidewater_protocol::{BoundPass, NetworkId, Pass, Scope, Timestamp, WalletId, WalletKey};
 use tonic::Request;
 
 use crate::{Client, Network, SignError, Signer, Validator};
@@ -57,7 +57,8 @@ impl Client {
         Some(sources.get(&Scope::Wallet(wallet))?.renewal.as_ref()?.signer.clone())
     }
 
-    pub(crate) fn has_pass_for(&self, wallet: WalletId) -> bool {
+    /// Whether it has this wallet's pass, or a member's.
+    pub fn has_pass_for(&self, wallet: WalletId) -> bool {
         self.directory()
             .passes
             .covering(&[Scope::Wallet(wallet)], self.network().committee().network())
@@ -80,19 +81,32 @@ impl Validator {
         let (mut request, committee) =
             (self.connection.request(message), self.connection.network.committee());
         if let Some(pass) = self.connection.passes.covering(scopes, committee.network()) {
-            // A caller may keep this validator while its member changes keys.
-            let mut members = committee.configuration().validators.iter();
-            let member = members.find(|it| it.governance_key == self.member);
-            let audience = member.map_or(self.voting_key, |it| it.public_key);
             let digits = match self.connection.network.has_bound_passes() {
                 Some(false) => pass.to_string(),
-                _ => pass.bound_to(committee.network(), audience).to_string(),
+                _ => self.bind(pass).to_string(),
             };
             request
                 .metadata_mut()
                 .insert(Pass::HEADER, digits.parse().expect("they are hexadecimal"));
         }
         request
+    }
+
+    /// The wallet's own pass, unless a member's is shown.
+    pub(crate) fn pass_for(&self, wallet: WalletId) -> Option<BoundPass> {
+        let pass = self
+            .connection
+            .passes
+            .covering(&[Scope::Wallet(wallet)], self.connection.network.committee().network());
+        pass.filter(|it| it.scope() != Scope::Ledger).map(|it| self.bind(it))
+    }
+
+    fn bind(&self, pass: Pass) -> BoundPass {
+        // A caller may keep this validator while its member changes keys.
+        let committee = self.connection.network.committee();
+        let mut members = committee.configuration().validators.iter();
+        let member = members.find(|it| it.governance_key == self.member);
+        pass.bound_to(committee.network(), member.map_or(self.voting_key, |it| it.public_key))
     }
 }
 

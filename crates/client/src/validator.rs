@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
-    Batch, BatchDigest, CertifiedHandover, DebitCount, Digest, Epoch, EpochShare, Expired,
-    FreezeStatus, Governance, Height, LatestGovernance, LatestHeight, Outcome, Position,
-    ProvenResults, PublicKey, Receipt, Scope, Signed, Statement, Supply, Transfer, TransferId,
-    ValidatorIndex, ValidatorPublicKey, check_inclusions,
+    Batch, BatchDigest, BlockResults, CertifiedHandover, DebitCount, Digest, Epoch, EpochShare,
+    Expired, FreezeStatus, Governance, Height, LatestGovernance, LatestHeight, Outcome, Position,
+    ProvenResults, PublicKey, Receipt, Scope, Signed, Statement, Supply, SurveyStatus, Transfer,
+    TransferId, ValidatorIndex, ValidatorPublicKey, check_inclusions,
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage,
     BookQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, RecordsQuery,
-    Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, proto,
+    Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, SurveyAnswer,
+    SurveyQuery, Surveyed, proto,
 };
 use tonic::Streaming;
 
@@ -106,7 +107,32 @@ impl Validator {
     pub async fn transfer(&self, id: TransferId) -> Result<Lookup, ReadError> {
         let connection = &self.connection;
         let request = connection.request(proto::GetTransferRequest { id: id.0.to_vec().into() });
-        Ok(match connection.call(connection.stub()?.get_transfer(request)).await?.try_into()? {
+        self.check_lookup(id, connection.call(connection.stub()?.get_transfer(request)).await?)
+            .await
+    }
+
+    /// The same for up to 100.
+    pub async fn transfers(&self, ids: &[TransferId]) -> Result<Vec<Lookup>, ReadError> {
+        let (connection, mut lookups) = (&self.connection, Vec::new());
+        let request =
+            proto::GetTransfersRequest { ids: ids.iter().map(|it| it.0.to_vec().into()).collect() };
+        let answers = connection
+            .call(connection.stub()?.get_transfers(connection.request(request)))
+            .await?
+            .answers;
+        expect(answers.len() == ids.len(), "answers are missing")?;
+        for (&id, answer) in ids.iter().zip(answers) {
+            lookups.push(self.check_lookup(id, answer).await?);
+        }
+        Ok(lookups)
+    }
+
+    async fn check_lookup(
+        &self,
+        id: TransferId,
+        answer: proto::GetTransferResponse,
+    ) -> Result<Lookup, ReadError> {
+        Ok(match answer.try_into()? {
             Lookup::Settled(transfer, receipt) => {
                 let receipt = self.verified(id, receipt).await?;
                 self.check_signatures(std::slice::from_ref(&transfer))?;
@@ -193,6 +219,42 @@ impl Validator {
         expect(answer.share.is_some() == query.signed, "its signature is missing")?;
         self.check_share(answer.status, answer.share).await?;
         Ok(answer)
+    }
+
+    /// What it says of many wallets, and the name under which it keeps their list.
+    pub async fn survey(
+        &self,
+        surveyed: Surveyed,
+        query: SurveyQuery,
+    ) -> Result<(Digest, SurveyAnswer), ReadError> {
+        let (connection, request) =
+            (&self.connection, self.request_as(&[], (surveyed, query).into()));
+        let message = connection.call(connection.stub()?.get_survey(request)).await?;
+        let (list, answer) = <(Digest, SurveyAnswer)>::try_from(message)?;
+        let SurveyStatus { digest, height, .. } = answer.status;
+        expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
+        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
+        let do_fit = !query.summaries || SurveyStatus::digest_of(&answer.summaries) == digest;
+        expect(do_fit, "the summaries have another digest")?;
+        self.check_share(answer.status, answer.share).await?;
+        Ok((list, answer))
+    }
+
+    /// The results of the block that holds this position, unless it says that the log ends before that.
+    pub async fn results(&self, position: Position) -> Result<Option<BlockResults>, ReadError> {
+        let connection = &self.connection;
+        let request = connection.request(proto::GetResultsRequest { position: position.0 });
+        let message = connection.call(connection.stub()?.get_results(request)).await?;
+        let Some(results) = message.results.map(ProvenResults::try_from).transpose()? else {
+            return Ok(None);
+        };
+        self.prepare_for(&results).await?;
+        let block = connection.network.verify_results(results)?.statement.results;
+        expect(
+            (block.first_position..block.next_position()).contains(&position),
+            "it is another block",
+        )?;
+        Ok(Some(block))
     }
 
     /// A page of a wallet's book. Nothing in it is verified here: it must hash to a proven head.

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use sqlx::{AnyConnection, query, query_as};
 use tidewater_client::{Bookmark, Client, ReadError};
-use tidewater_protocol::{BlockDigest, Position, Timestamp};
+use tidewater_protocol::{BlockDigest, Position, Timestamp, WalletId};
 
 use crate::calls::CallError;
 use crate::database::InTime;
@@ -33,6 +33,12 @@ pub enum FeedError {
         after = .0.0.cast_signed() * NUMBERS_PER_POSITION
     )]
     Undone(Position),
+    /// It may read neither the log nor this watched wallet.
+    #[error(
+        "the feed watches {0}, and may read neither that wallet nor the log. Give the connector its \
+        --key or a member's --pass, or go on without its movements by `--unwatch {0}`"
+    )]
+    Unreadable(WalletId),
     /// The wallets of its options are not watched yet.
     #[error(transparent)]
     Standing(#[from] CallError),
@@ -70,9 +76,8 @@ pub(crate) async fn note(
 }
 
 pub(crate) async fn holds(client: &Client, bookmark: Bookmark) -> Result<bool, ReadError> {
-    let page = client.log(Position(bookmark.position.0.saturating_sub(1)), 1).await?;
-    let is_it = |record| bookmark.block.is_none() || Bookmark::after(record) == bookmark;
-    Ok(bookmark.position.0 == 0 || page.first().is_some_and(is_it))
+    let found = client.bookmark(bookmark.position).await?;
+    Ok(found.is_some_and(|it| bookmark.block.is_none() || it == bookmark))
 }
 
 /// If the log does not lead to the newest of them: up to which position it surely agrees.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use sqlx::{query, query_as};
-use tidewater_client::{Client, LogRecord};
+use tidewater_client::{Client, LogRecord, ReadError};
 use tidewater_protocol::{Action, Digest, Outcome, Position, Reference, Timestamp, WalletId};
 
 use crate::database::InTime;
@@ -17,6 +17,8 @@ use crate::{FeedError, Payer, Status, Store, Watchlist};
 
 /// How the memo of a call's note begins.
 const PREFIX: &str = "watch ";
+/// How a call's id begins. No key does.
+const ID_PREFIX: &[u8; 16] = b"a call to watch.";
 /// How long a start waits for the wallets of its options to be watched.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -37,6 +39,12 @@ pub enum CallError {
     Refused(String),
     #[error("the ledger has no note of this call yet: {0}; repeat the call")]
     Open(String),
+    #[error(
+        "the connector may not read the log, so it watches only wallets whose key or pass it has, and not {0}: {1}"
+    )]
+    Forbidden(WalletId, ReadError),
+    #[error("cannot tell whether the connector may read the log: {0}; repeat the call")]
+    Unchecked(ReadError),
 }
 
 #[derive(Clone, Copy)]
@@ -79,6 +87,10 @@ impl Identity {
     }
 }
 
+pub(crate) fn is_call_id(wallet: &WalletId) -> bool {
+    wallet.0.starts_with(ID_PREFIX)
+}
+
 fn is_like_a_call(record: &LogRecord) -> bool {
     record.transfer.memo().starts_with(PREFIX.as_bytes())
         && record.outcome == Outcome::Applied
@@ -97,8 +109,14 @@ impl Watchlist {
     /// The note comes first, so that no kill leaves a wallet without one.
     pub(crate) async fn watch_standing(&self, payer: &Payer) -> Result<(), CallError> {
         let mut standing = self.standing.lock().await;
-        let new = self.unwatched(&standing).await?;
+        let new = self.new_among(&standing).await?;
         if !new.is_empty() {
+            // The next start may get an answer, and the feed then names the cure.
+            if let Err(denial @ CallError::Forbidden(..)) =
+                self.check_readable(&new, &payer.client).await
+            {
+                return Err(denial);
+            }
             let mut since = None;
             if self.store.identity().await?.secret_since != Timestamp::NEVER {
                 since = match self.note_call(Vec::new(), None, payer).await {
@@ -113,7 +131,7 @@ impl Watchlist {
         Ok(())
     }
 
-    async fn unwatched(&self, wallets: &[WalletId]) -> sqlx::Result<HashSet<WalletId>> {
+    async fn new_among(&self, wallets: &[WalletId]) -> sqlx::Result<HashSet<WalletId>> {
         let (_, known) = self.cursor().await?;
         Ok(wallets.iter().copied().filter(|it| !known.has(it)).collect())
     }
@@ -125,9 +143,11 @@ impl Watchlist {
         from: Option<Position>,
         payer: &Payer,
     ) -> Result<Position, CallError> {
-        if payer.keepers().is_empty() && self.unwatched(&wallets).await?.is_empty() {
+        let new = self.new_among(&wallets).await?;
+        if payer.keepers().is_empty() && new.is_empty() {
             return Ok(self.watch(&wallets, from).await?);
         }
+        self.check_readable(&new, &payer.client).await?;
         self.note_call(wallets, from, payer).await
     }
 
@@ -141,7 +161,8 @@ impl Watchlist {
         if signers.is_empty() {
             return Err(error);
         }
-        let id = WalletId(rand::random());
+        let mut id = WalletId(rand::random());
+        id.0[..ID_PREFIX.len()].copy_from_slice(ID_PREFIX);
         wallets.push(id);
         let call = Call { id, since: self.watch(&wallets, from).await? };
         let identity = self.store.identity().await?;
@@ -157,25 +178,25 @@ impl Watchlist {
         Err(error)
     }
 
-    /// The first of these records that notes a call which the feed lacks, with its index.
+    /// The first of these records that notes a call which the feed lacks, with its position.
     pub(crate) async fn lost_call(
         &self,
         records: &[LogRecord],
         payer: &Payer,
-    ) -> sqlx::Result<Option<(usize, Call)>> {
-        let notes = Vec::from_iter(records.iter().enumerate().filter(|it| is_like_a_call(it.1)));
+    ) -> sqlx::Result<Option<(Position, Call)>> {
+        let notes = Vec::from_iter(records.iter().filter(|it| is_like_a_call(it)));
         if notes.is_empty() {
             return Ok(None);
         }
         let (identity, acknowledged) =
             (self.store.identity().await?, self.store.acknowledged().await?);
         let (cursor, known) = self.cursor().await?;
-        let mut new = notes.into_iter().filter(|it| it.1.position >= cursor.furthest());
-        Ok(new.find_map(|(index, note)| {
+        let mut new = notes.into_iter().filter(|it| it.position >= cursor.furthest());
+        Ok(new.find_map(|note| {
             let call = identity.call_in(note, payer)?;
             let is_made_up_for =
                 acknowledged.is_some_and(|it| it.0 <= call.since && note.timestamp <= it.1);
-            (!known.has(&call.id) && !is_made_up_for).then_some((index, call))
+            (!known.has(&call.id) && !is_made_up_for).then_some((note.position, call))
         }))
     }
 }

@@ -1,39 +1,45 @@
 //! Follows the log into the database.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Bookmark, LogRecord, ReadError};
+use tidewater_client::{LogRecord, ReadError};
 use tidewater_protocol::{Outcome, Position};
 use tokio::sync::{Notify, mpsc};
 
 use crate::condition::Condition;
 use crate::halts::Halt;
 use crate::movement::Entry;
-use crate::{FeedError, Payer, RETRY_DELAY, Store, Watchlist};
+use crate::source::{Reading, Source};
+use crate::store::Cursor;
+use crate::{CallError, FeedError, Payer, RETRY_DELAY, Store, Watchlist};
 
 /// The most pages that are verified ahead. Those that wait are filed in one transaction.
-const PAGES_AHEAD: usize = 32;
+pub(crate) const PAGES_AHEAD: usize = 32;
 /// After so long without a record, it looks whether the database or the log has gone back.
 const QUIET: Duration = Duration::from_secs(2);
 
-type Pages = mpsc::Receiver<Result<Vec<LogRecord>, ReadError>>;
+type Readings = mpsc::Receiver<Result<Reading, FeedError>>;
 
 pub(crate) struct Feed<'a> {
-    pub payer: &'a Payer,
+    pub payer: &'a Arc<Payer>,
     pub store: &'a Store,
-    pub watchlist: &'a Watchlist,
+    pub watchlist: &'a Arc<Watchlist>,
     pub condition: &'a Condition,
     /// It is told of each new movement.
     pub filed: &'a Notify,
 }
 
 impl Feed<'_> {
-    /// Goes on for as long as the validators allow it.
+    /// Goes on for as long as the validators allow it, or the connector has payments to make.
     pub async fn follow(&self) -> ReadError {
         loop {
             match self.follow_from_the_cursor().await {
-                Err(FeedError::Log(forbidden @ ReadError::Forbidden(_))) => return forbidden,
+                Err(
+                    FeedError::Log(denial @ ReadError::Forbidden(_))
+                    | FeedError::Standing(CallError::Forbidden(_, denial)),
+                ) if self.payer.keepers().is_empty() => return denial,
                 Err(error @ FeedError::Database(sqlx::Error::Database(_))) => {
                     self.condition.note_failure(&error);
                     // If this fails too, the next attempt reports the same error.
@@ -54,27 +60,36 @@ impl Feed<'_> {
         let mut end = self.watchlist.cursor().await?.0.next_position;
         self.compare_with_the_log().await?;
         self.store.date_secret(&self.payer.client).await?;
-        let mut pages = self.pages_from(end);
+        let mut readings = self.readings_from(end);
         loop {
             let mut ready = Vec::new();
-            _ = tokio::time::timeout(QUIET, pages.recv_many(&mut ready, PAGES_AHEAD)).await;
+            _ = tokio::time::timeout(QUIET, readings.recv_many(&mut ready, PAGES_AHEAD)).await;
             let ready: Vec<_> = ready.into_iter().collect::<Result<_, _>>()?;
-            let mut records: Vec<_> = ready.into_iter().flatten().collect();
+            let mut reading = ready.into_iter().reduce(Reading::and).unwrap_or_default();
             self.store.check_halt().await?;
-            if let Some((index, call)) = self.watchlist.lost_call(&records, self.payer).await? {
+            if let Some((position, call)) =
+                self.watchlist.lost_call(&reading.records, self.payer).await?
+            {
                 // The bank's `from` then lies behind the feed, and gets it no earlier movement.
-                self.file(&mut records[..index]).await?;
+                reading.records.retain(|it| it.position < position);
+                reading.marks.retain(|it| it.position < position);
+                reading.marks.extend(
+                    self.payer.client.bookmark(position).await?.filter(|it| it.block.is_some()),
+                );
+                self.file(&mut reading).await?;
                 self.store.halt_for(call).await?;
                 return Err(Halt::LostCall(call.since).into());
             }
-            end = records.last().map_or(end, |it| it.position + 1);
-            let is_heard = !records.is_empty() || self.compare_with_the_log().await?;
-            let next = self.file(&mut records).await?;
+            end = reading.marks.last().map_or(end, |it| it.position);
+            let is_heard = !reading.marks.is_empty() || self.compare_with_the_log().await?;
+            let cursor = self.file(&mut reading).await?;
             if is_heard {
                 self.condition.note_progress();
             }
-            if next != end {
-                (end, pages) = (next, self.pages_from(next));
+            if cursor.next_position != end
+                || reading.watched.is_some_and(|it| it != cursor.last_watched)
+            {
+                (end, readings) = (cursor.next_position, self.readings_from(cursor.next_position));
             }
         }
     }
@@ -98,8 +113,8 @@ impl Feed<'_> {
         Ok(true)
     }
 
-    /// Gives the database's next position. Another copy may have filed some of the records.
-    async fn file(&self, records: &mut [LogRecord]) -> Result<Position, FeedError> {
+    /// Gives the database's cursor. Another copy may have filed some of the records.
+    async fn file(&self, reading: &mut Reading) -> Result<Cursor, FeedError> {
         let committee = self.payer.client.network().committee();
         let mut tied_at = None;
         loop {
@@ -107,17 +122,16 @@ impl Feed<'_> {
             if let Some(position) = cursor.differs_at {
                 return Err(FeedError::Undone(position));
             }
-            let (Some(first), Some(last)) = (records.first(), records.last()) else {
-                return Ok(cursor.next_position);
+            let is_for_these = reading.watched.is_none_or(|it| it == cursor.last_watched);
+            let Some(&end) = reading.marks.last().filter(|_| is_for_these) else {
+                return Ok(cursor);
             };
-            let end = Bookmark::after(last);
             let trail = self.watchlist.sidecar.trail(cursor.rewound).await?;
-            let contradicts = |it: Bookmark| {
-                let mut ours = cursor.bookmark.iter().chain(trail.newest_first.first());
-                ours.any(|&ours| it.position == ours.position && it != ours)
-            };
-            if records.iter().map(Bookmark::after).any(contradicts) {
-                return Err(ReadError::Undone.into());
+            for ours in [cursor.bookmark, trail.newest_first.first().copied()].into_iter().flatten()
+            {
+                if reading.contradicts(ours, &self.payer.client).await? {
+                    return Err(ReadError::Undone.into());
+                }
             }
             if cursor.bookmark.is_none() && tied_at != Some(cursor.next_position) {
                 drop(watched);
@@ -131,8 +145,8 @@ impl Feed<'_> {
             }
             self.watchlist.sidecar.extend(&trail, end).await?;
             let has_news = cursor.next_position < end.position || cursor.bookmark.is_none();
-            if !has_news || !(first.position..=end.position).contains(&cursor.next_position) {
-                return Ok(cursor.next_position);
+            if !has_news || !(reading.first..=end.position).contains(&cursor.next_position) {
+                return Ok(cursor);
             }
             let lacks_hold = |it: &&mut LogRecord| {
                 let is_watched = |wallet| watched.includes(&wallet, it.position);
@@ -141,13 +155,13 @@ impl Feed<'_> {
                     && it.reference().is_none()
                     && it.transfer.legs().any(|leg| is_watched(leg.from) || is_watched(leg.to))
             };
-            let endings = Vec::from_iter(records.iter_mut().filter(lacks_hold));
+            let endings = Vec::from_iter(reading.records.iter_mut().filter(lacks_hold));
             if !endings.is_empty() {
                 drop(watched);
                 self.payer.client.add_holds(endings).await?;
                 continue;
             }
-            let unfiled = records.iter().filter(|it| it.position >= cursor.next_position);
+            let unfiled = reading.records.iter().filter(|it| it.position >= cursor.next_position);
             let entries: Vec<_> = unfiled
                 .flat_map(|it| {
                     Entry::all_in(it, &committee, |wallet| watched.includes(wallet, it.position))
@@ -158,25 +172,33 @@ impl Feed<'_> {
                 if !entries.is_empty() {
                     self.filed.notify_one();
                 }
-                return Ok(end.position);
+                return Ok(Cursor { next_position: end.position, ..cursor });
             }
         }
     }
 
-    /// Follows the log on a task of its own, for as long as the pages are wanted. They begin with the
-    /// record before `start`, which shows whether this is the log that was filed.
-    fn pages_from(&self, start: Position) -> Pages {
-        let (sender, pages) = mpsc::channel(PAGES_AHEAD);
-        let mut follower = self.payer.client.follow(Position(start.0.saturating_sub(1)));
+    /// Reads on a task of its own, for as long as the readings are wanted.
+    fn readings_from(&self, start: Position) -> Readings {
+        let (sender, readings) = mpsc::channel(PAGES_AHEAD);
+        let (payer, watchlist) = (self.payer.clone(), self.watchlist.clone());
         tokio::spawn(async move {
-            loop {
-                let page = tokio::select! {
-                    page = follower.try_next() => page,
-                    () = sender.closed() => return,
-                };
-                _ = sender.send(page).await;
+            let mut source = Source::from(start, &payer.client);
+            let reading = async {
+                // A stretch of statements may be as large as all those pages.
+                while let Ok(mut room) = sender.reserve_many(source.pages_in_a_reading()).await {
+                    let reading = source.next(&payer, &watchlist).await;
+                    let has_failed = reading.is_err();
+                    room.next().expect("there is some").send(reading);
+                    if has_failed {
+                        return;
+                    }
+                }
+            };
+            tokio::select! {
+                () = reading => {}
+                () = sender.closed() => {}
             }
         });
-        pages
+        readings
     }
 }

@@ -7,6 +7,7 @@ use tidewater_protocol::Position;
 use crate::bookmarks::holds;
 use crate::database::InTime;
 use crate::movement::NUMBERS_PER_POSITION;
+use crate::payment::rfc_3339;
 use crate::store::movements_in;
 use crate::watched::go_back;
 use crate::{FeedError, Store};
@@ -27,12 +28,9 @@ impl Store {
                 break Position(0);
             };
             let filed = movements_in(&json)?.remove(0);
-            if client
-                .log(Position(filed.position), 1)
-                .await?
-                .first()
-                .is_some_and(|it| filed.is_of(it))
-            {
+            // After a loss, another block has that position, and another time.
+            let block = client.results_at(Position(filed.position)).await?;
+            if block.is_some_and(|it| rfc_3339(it.date()) == filed.time) {
                 break Position(filed.position + 1);
             }
             age = 2 * age + 1;

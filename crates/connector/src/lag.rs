@@ -27,6 +27,6 @@ async fn measure(client: &Client, store: &Store) -> Result<Duration, FeedError> 
     let Some(any) = committee.configuration().currencies.first() else { return Ok(Duration::ZERO) };
     // The time comes first, so that a slow answer adds nothing.
     let now = client.confirmed_balance(WalletId::NOBODY, any.currency).await?.statement.timestamp;
-    let unfiled = client.log(store.cursor().await?.next_position, 1).await?;
-    Ok(unfiled.first().map_or(Duration::ZERO, |it| now.since(it.timestamp)))
+    let unfiled = client.results_at(store.cursor().await?.next_position).await?;
+    Ok(unfiled.map_or(Duration::ZERO, |it| now.since(it.timestamp)))
 }

@@ -1,6 +1,6 @@
 //! The service that a bank runs beside its own systems, so that those need no SDK.
 //!
-//! It pays each reference at most once, by the wallets' books. It follows the log, verifies
+//! It pays each reference at most once, by the wallets' books. It follows the log or its own wallets, verifies
 //! every record, and files each movement of a watched wallet exactly once in its database. So it may be
 //! killed at any moment, and several copies may share a PostgreSQL database.
 
@@ -31,6 +31,7 @@ mod recheck;
 mod refiling;
 mod schema;
 mod sidecar;
+mod source;
 mod stamps;
 mod store;
 mod told;
@@ -70,7 +71,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Why a connector has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum Stopped {
-    /// The validators want a member's pass, or another one.
+    /// It has no key, and the validators want a member's pass, or another one.
     #[error("cannot follow the log: {0}")]
     Forbidden(ReadError),
 }
@@ -117,9 +118,9 @@ impl Connector {
             }
         };
         // Verifying old pages must not hold up the feed.
-        let (watchlist, client) = (self.watchlist.clone(), self.payer.client.clone());
+        let (watchlist, payer) = (self.watchlist.clone(), self.payer.clone());
         let mut rechecking = JoinSet::new();
-        rechecking.spawn(async move { watchlist.recheck(&client).await });
+        rechecking.spawn(async move { watchlist.recheck(&payer).await });
         tokio::select! {
             error = feed.follow() => Stopped::Forbidden(error),
             never = server.serve(port, routes) => match never {},

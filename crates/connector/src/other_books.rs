@@ -1,31 +1,33 @@
 //! The books of a group's wallets, in which an order from another of them claims nothing.
 //!
-//! The ledger does not check those for what a copy lacks. So each is read after the call has begun, and
-//! shows every key that a program outside the group had paid by then.
+//! The ledger does not check those for what a copy lacks. So they are read after the call has begun, in
+//! one survey, and show every key that a program outside the group had paid by then.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_client::{Book, Outbox, OutboxError, ReadError};
+use tidewater_client::{Book, Client, Outbox, OutboxError, ReadError, Survey};
 use tidewater_protocol::{Reference, WalletId};
 use tokio::sync::Mutex;
 
-/// The most books that catch up at once.
-const MAX_AT_ONCE: usize = 64;
+/// A long call reads them again after so long, before each copy would catch up by itself.
+const MAX_AGE: Duration = Duration::from_secs(2);
 
 pub(crate) struct OtherBooks {
-    books: Vec<(WalletId, Book)>,
+    wallets: Vec<WalletId>,
+    books: Vec<Book>,
+    survey: Survey,
     /// When the last reading of them all began, and how it ended. The calls that wait share the next.
     reading: Mutex<Option<(Instant, Result<(), ReadError>)>>,
 }
 
 impl OtherBooks {
-    pub fn new(outbox: &Outbox, wallets: impl Iterator<Item = WalletId>) -> Self {
-        Self { books: wallets.map(|it| (it, outbox.book(it))).collect(), reading: None.into() }
+    pub fn new(client: &Client, outbox: &Outbox, wallets: Vec<WalletId>) -> Self {
+        let books = wallets.iter().map(|&it| outbox.book(it)).collect();
+        Self { books, survey: client.survey(&wallets), wallets, reading: None.into() }
     }
 
     pub fn wallets(&self) -> impl Iterator<Item = WalletId> {
-        self.books.iter().map(|it| it.0)
+        self.wallets.iter().copied()
     }
 
     /// The wallets, but for the payer, that may have used the key before `moment`.
@@ -39,21 +41,25 @@ impl OtherBooks {
             return Ok(Vec::new());
         }
         Box::pin(self.read_after(moment)).await?;
-        let now = Instant::now();
-        let holders = self.books.iter().filter(|it| it.0 != payer && !it.1.lacks(key, now));
-        Ok(holders.map(|it| it.0).collect())
+        let (now, books) = (Instant::now(), self.wallets().zip(&self.books));
+        Ok(books.filter(|it| it.0 != payer && !it.1.lacks(key, now)).map(|it| it.0).collect())
     }
 
     async fn read_after(&self, moment: Instant) -> Result<(), ReadError> {
+        let moment = Instant::now().checked_sub(MAX_AGE).map_or(moment, |it| it.max(moment));
         let mut reading = self.reading.lock().await;
-        if let Some((_, ending)) = reading.as_ref().filter(|it| it.0 >= moment) {
-            return ending.clone();
+        // A long reading is out of date when it ends, but makes the next one quick.
+        for _ in 0..2 {
+            let is_due = |it: &(Instant, Result<_, _>)| {
+                it.0 < moment || (it.1.is_ok() && it.0.elapsed() > 2 * MAX_AGE)
+            };
+            if reading.as_ref().is_none_or(is_due) {
+                let began = Instant::now();
+                let ending =
+                    async { Book::catch_up_all(&self.books, &self.survey.read().await?).await };
+                *reading = Some((began, ending.await));
+            }
         }
-        let (began, books) =
-            (Instant::now(), Vec::from_iter(self.books.iter().map(|it| it.1.clone())));
-        let catch_up = |book: Book| async move { book.catch_up().await };
-        let ending =
-            stream::iter(books).map(catch_up).buffer_unordered(MAX_AT_ONCE).try_collect().await;
-        reading.insert((began, ending)).1.clone()
+        reading.as_ref().expect("there has been one").1.clone()
     }
 }

@@ -129,7 +129,7 @@ impl Payer {
         let outbox = Outbox::new(client.clone(), &folder);
         let outbox = horizon.into_iter().fold(outbox, Outbox::with_horizon);
         let others = wallets.keys().filter(|&&it| group_wallet.is_some_and(|group| group != it));
-        let others = OtherBooks::new(&outbox, others.copied());
+        let others = OtherBooks::new(&client, &outbox, others.copied().collect());
         let payer = Arc::new(Self {
             client,
             outbox,
@@ -310,11 +310,11 @@ impl Payer {
     ) -> Result<Payment, Failure> {
         let mut epoch = self.prepare(wallet).await?;
         let mut searched = self.others.holders(wallet, reference, began).await?;
-        if !searched.is_empty() && self.paid_in_group(reference).await?.is_some() {
+        if !searched.is_empty() && self.paid_in_group(reference, Instant::now()).await?.is_some() {
             searched.clear();
         }
         if life.is_some() {
-            Box::pin(self.outbox.ready(&self.books(wallet))).await?;
+            Box::pin(self.outbox.ready(&[wallet, self.keeper_of(wallet)])).await?;
             self.client.confirmed_now().await.map_err(OutboxError::from)?;
         }
         let mut order = self.order(instruction).await;
@@ -325,7 +325,7 @@ impl Payer {
             Box::pin(self.client.confirm_present()).await.map_err(OutboxError::from)?;
             if let Some(why) = self.fault(&order) {
                 // The key may have been paid while such an order was valid.
-                let used = Box::pin(self.used(wallet, reference)).await?;
+                let used = Box::pin(self.used(wallet, reference, Instant::now())).await?;
                 let Some(used) = used else { return Ok(Payment::refused(why)) };
                 return self.tell(wallet, &order, &used).await;
             }
@@ -342,9 +342,15 @@ impl Payer {
     }
 
     /// What was paid under the group wallet stays its key's answer, whatever a wallet has paid outside.
-    async fn paid_in_group(&self, reference: Reference) -> Result<Option<Used>, OutboxError> {
+    async fn paid_in_group(
+        &self,
+        reference: Reference,
+        moment: Instant,
+    ) -> Result<Option<Used>, OutboxError> {
         let Some((group, _)) = self.group else { return Ok(None) };
-        Ok(Box::pin(self.outbox.find(&[group], reference)).await?.filter(Used::is_paid))
+        Ok(Box::pin(self.outbox.find_since(&[group], reference, moment))
+            .await?
+            .filter(Used::is_paid))
     }
 
     /// Why the newest known epoch cannot take the order.
@@ -412,24 +418,36 @@ impl Payer {
             .unwrap_or_else(Payment::from)
     }
 
-    /// What has used up the key, whichever outbox has done that. It sends nothing.
+    /// What has used up the key, whichever outbox has done that by this moment. It sends nothing.
     pub(crate) async fn find(
         &self,
         wallet: WalletId,
         reference: Reference,
+        moment: Instant,
     ) -> Result<Option<Payment>, Failure> {
         loop {
             let epoch = self.prepare(wallet).await?;
-            let used = self.used(wallet, reference).await?;
+            let used = self.used(wallet, reference, moment).await?;
             if used.is_some() || epoch.is_none_or(|it| it == self.epoch()) {
                 return Ok(used.as_ref().map(Payment::found));
             }
         }
     }
 
-    async fn used(&self, wallet: WalletId, reference: Reference) -> Result<Option<Used>, Failure> {
-        let used = match self.paid_in_group(reference).await? {
-            None => self.outbox.find(&self.books(wallet), reference).await?,
+    async fn used(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+        moment: Instant,
+    ) -> Result<Option<Used>, Failure> {
+        let used = match self.paid_in_group(reference, moment).await? {
+            None => {
+                let mut books = self.others.holders(wallet, reference, moment).await?;
+                books.extend([wallet, self.keeper_of(wallet)]);
+                books.sort_unstable();
+                books.dedup();
+                self.outbox.find_since(&books, reference, moment).await?
+            }
             paid => paid,
         };
         if let Some(used) = used.as_ref().filter(|it| it.is_final_no()) {

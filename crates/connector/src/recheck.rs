@@ -8,42 +8,45 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use sqlx::{query, query_as, query_scalar};
-use tidewater_client::{Client, LogRecord, ReadError};
+use tidewater_client::{LogRecord, ReadError};
 use tidewater_protocol::{Outcome, Position, WalletId};
 
 use crate::database::InTime;
 use crate::movement::{Movement, NUMBERS_PER_POSITION};
+use crate::source::{Reading, Source};
 use crate::store::{Cursor, movements_in};
 use crate::watchlist::Known;
-use crate::{FeedError, RETRY_DELAY, Store, Watchlist};
+use crate::{FeedError, Payer, RETRY_DELAY, Store, Watchlist};
 
 impl Watchlist {
     /// It keeps looking, since a restore may bring such a database back.
-    pub(crate) async fn recheck(&self, client: &Client) -> Infallible {
+    pub(crate) async fn recheck(&self, payer: &Payer) -> Infallible {
         loop {
-            if let Err(error) = self.recheck_all(client).await {
+            if let Err(error) = self.recheck_all(payer).await {
                 tracing::warn!(%error, "cannot compare the older movements with the log just now");
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
-    async fn recheck_all(&self, client: &Client) -> Result<(), FeedError> {
+    async fn recheck_all(&self, payer: &Payer) -> Result<(), FeedError> {
         let Some(Range { mut start, end }) = self.store.unchecked().await? else { return Ok(()) };
-        let mut follower = client.follow(start);
+        let mut source = Source::from(start, &payer.client);
         while start < end {
-            let mut records = follower.try_next().await?;
-            records.retain(|it| it.position < end);
-            let reached = records.last().map_or(start, |it| it.position + 1);
+            let Reading { marks, mut records, watched, .. } = source.next(payer, self).await?;
+            records.retain(|it| (start..end).contains(&it.position));
+            let reached = marks.last().map_or(start, |it| it.position.clamp(start, end));
             let (cursor, wanted) = self.cursor().await.map(|it| (it.0, wanted(&records, &it.1)))?;
             // The feed has gone back for a new wallet, and has yet to file this stretch again.
-            if cursor.next_position < reached {
+            if cursor.next_position < reached || watched.is_some_and(|it| it != cursor.last_watched)
+            {
                 return Ok(());
             }
-            let filed = self.store.filed(start..reached).await?;
+            let mut filed = self.store.filed(start..reached).await?;
+            filed.retain(|it| watched.is_none() || !self.unwatched.contains(&it.wallet));
             if let Some(position) = first_difference(&records, wanted, &filed) {
                 // A later loss is for the bookmarks to tell.
-                if self.undone_from(client).await?.is_some() {
+                if self.undone_from(&payer.client).await?.is_some() {
                     return Err(ReadError::Undone.into());
                 }
                 return Ok(self.store.note_recheck(cursor, position, true).await?);

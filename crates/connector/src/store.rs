@@ -3,6 +3,8 @@
 //! Movements and the position up to which they were filed change in one transaction. That begins
 //! with a compare-and-set, so of two copies that have read the same records only one files them.
 
+use std::collections::HashMap;
+
 use sqlx::{AssertSqlSafe, Row, query, query_as};
 use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, Reference, WalletId};
@@ -100,6 +102,29 @@ impl Store {
         }
         bookmarks::note(&mut change, cursor.bookmark, end).await?;
         change.commit().in_time().await.map(|()| true)
+    }
+
+    /// For each position, the debit of its first leg, if that is filed under this reference.
+    pub(crate) async fn first_debits(
+        &self,
+        wanted: Vec<(Position, Reference)>,
+    ) -> sqlx::Result<Vec<Option<Movement>>> {
+        let numbers =
+            Vec::from_iter(wanted.iter().map(|it| it.0.0.cast_signed() * NUMBERS_PER_POSITION + 1));
+        let select = "SELECT number, reference, json FROM movements WHERE number IN (ROWS)";
+        let mut connection = self.readers.acquire().in_time().await?;
+        let rows = for_rows(&mut connection, select, &numbers, 1, |to, it| to.bind(*it)).await?;
+        let rows = rows
+            .iter()
+            .map(|it| Ok((it.try_get::<i64, _>(0)?, it)))
+            .collect::<sqlx::Result<HashMap<_, _>>>()?;
+        let debit = |(number, (_, key)): (&i64, (_, Reference))| match rows.get(number) {
+            Some(row) if row.try_get::<String, _>(1)? == key.to_string() => {
+                Ok(movements_in(&row.try_get::<String, _>(2)?)?.into_iter().next())
+            }
+            _ => Ok(None),
+        };
+        numbers.iter().zip(wanted).map(debit).collect()
     }
 
     /// Up to `limit` entries, each with its number. Those beyond the cursor may have gaps between them.

@@ -5,13 +5,17 @@
 //! database before it is told, and every copy hands them all to its outbox.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use sqlx::{query, query_as};
-use tidewater_protocol::{Reference, TransferId, WalletId};
+use tidewater_protocol::{Reference, Timestamp, TransferId, WalletId};
 
 use crate::database::{InTime, for_rows};
 use crate::payer::MAX_SOUGHT;
 use crate::{CarryError, Payer, Store};
+
+/// So often the outbox may try a note again that has failed.
+const CHECK_INTERVAL: Duration = Duration::from_mins(1);
 
 /// A wallet whose book must have the key, the key, and the transfer that has used it up.
 pub(crate) type Told = (WalletId, Reference, TransferId);
@@ -22,6 +26,8 @@ pub(crate) struct Handed {
     /// The last row, and its number. A database that has lost it has been restored.
     last: Option<(i64, Told)>,
     wallets: BTreeSet<WalletId>,
+    /// In which epoch, and when, their books were last checked.
+    checked: Option<(Timestamp, Instant)>,
 }
 
 impl Payer {
@@ -55,8 +61,10 @@ impl Payer {
             }
             handed.last = Some(last);
         }
-        for &wallet in &handed.wallets {
-            self.outbox.ready(&[wallet]).await?;
+        let epoch = self.epoch();
+        if handed.checked.is_none_or(|it| it.0 != epoch || it.1.elapsed() > CHECK_INTERVAL) {
+            self.outbox.ready(&Vec::from_iter(handed.wallets.iter().copied())).await?;
+            handed.checked = Some((epoch, Instant::now()));
         }
         Ok(())
     }

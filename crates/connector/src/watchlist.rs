@@ -24,6 +24,8 @@ pub struct Watchlist {
     pub(crate) first: Position,
     /// Those that are to be watched without a call, until that has been seen to.
     pub(crate) standing: Mutex<Vec<WalletId>>,
+    /// Those that the feed goes on without, where it may not read the log.
+    pub(crate) unwatched: Vec<WalletId>,
     known: Mutex<Known>,
 }
 
@@ -42,6 +44,10 @@ pub(crate) struct Known {
 }
 
 impl Known {
+    pub fn wallets(&self) -> impl Iterator<Item = WalletId> {
+        self.wanted.keys().copied()
+    }
+
     pub fn has(&self, wallet: &WalletId) -> bool {
         self.wanted.contains_key(wallet)
     }
@@ -54,15 +60,26 @@ impl Known {
 impl Watchlist {
     /// Its files lie beside `neighbour`. An older release did not note from where its wallets count, so
     /// none is put back from before `first`, unless the feed has been there.
-    pub async fn open(store: Store, neighbour: &Path, first: Position) -> sqlx::Result<Arc<Self>> {
+    pub async fn open(
+        store: Store,
+        neighbour: &Path,
+        first: Position,
+        unwatched: Vec<WalletId>,
+    ) -> sqlx::Result<Arc<Self>> {
         let sidecar = Sidecar::open(&store, neighbour).await?;
         let first = sidecar.earliest().await?.map_or(first, |it| it.min(first));
         let mut watches = sidecar.watches().await?;
         watches.iter_mut().for_each(|it| it.1 = it.1.max(first));
         // Of a wallet's positions, the last counts.
         watches.sort_unstable_by_key(|it| std::cmp::Reverse(it.1));
-        let list =
-            Self { store, sidecar, first, standing: Mutex::default(), known: Mutex::default() };
+        let list = Self {
+            store,
+            sidecar,
+            first,
+            unwatched,
+            standing: Mutex::default(),
+            known: Mutex::default(),
+        };
         list.remember(&mut *list.known.lock().await, watches.into_iter(), None).await?;
         Ok(Arc::new(list))
     }

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
-use tidewater_protocol::{Block, BookEntry, BookStatus, Head, Height, Position, WalletId};
+use tidewater_protocol::{
+    AccountSummary, Balance, Block, BookEntry, BookStatus, CurrencyRules, Head, Height, Position,
+    WalletId, WalletSummary,
+};
 
 use crate::books::{Addition, Book};
 use crate::wallet_hash::WalletHash;
@@ -91,6 +94,18 @@ impl Ledger {
             }
         };
         Some(BookView { status: BookStatus { wallet, head, count, height, timestamp }, entries })
+    }
+
+    /// The ends of the wallet's book and statements after that block.
+    pub fn summary(&self, wallet: WalletId, height: Height) -> Option<WalletSummary> {
+        let BookStatus { head, count: entry_count, .. } = self.book(wallet, height)?.status;
+        let account = |rules: &CurrencyRules| {
+            let (Balance { currency, amount, count, .. }, latest) =
+                self.balance(wallet, rules.currency, height)?;
+            (amount > 0 || count > 0).then_some(AccountSummary { currency, amount, count, latest })
+        };
+        let accounts = self.governance.configuration().currencies.iter().filter_map(account);
+        Some(WalletSummary { wallet, head, entry_count, accounts: accounts.collect() })
     }
 
     /// How a book stood after the block at `height`, which must be recent. It takes a step for each block.

@@ -233,7 +233,8 @@ impl Ledger {
         blocks.map(|block| &block.undo_log.holds)
     }
 
-    pub(crate) fn results_at(&self, height: Height) -> Option<&BlockResults> {
+    /// Those of the block at `height`, if that is final and recent.
+    pub fn results_at(&self, height: Height) -> Option<&BlockResults> {
         let is_readable = (self.horizon.0..=self.head.height).contains(&height);
         is_readable.then(|| self.recent.at(height.next()).map_or(&self.head, |child| &child.parent))
     }

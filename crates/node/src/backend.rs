@@ -10,12 +10,12 @@ use tidewater_api::{
     Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery,
     BookPage, BookQuery, Caller, ClientId, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
     NodeStatus, Origin, RecordsQuery, Refusal, SettingsAnswer, SettingsQuery, StatementPage,
-    StatementQuery, Unavailable, async_trait,
+    StatementQuery, SurveyAnswer, SurveyQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, FreezeStatus, Genesis,
     Governance, Height, LatestGovernance, LatestHeight, Position, Signatory, Statement, Supply,
-    Timestamp, Transfer, TransferId, Uptime,
+    Timestamp, Transfer, TransferId, Uptime, WalletId,
 };
 use tidewater_replica::{
     self as replica, BookOrigin, BookRead, Entry, ReadError, Reader, UnprovenEntry,
@@ -90,12 +90,17 @@ impl Backend for NodeBackend {
         self.0.seat().committee.clone()
     }
 
-    async fn is_present_key(
+    async fn are_present_keys(
         &self,
         caller: &Caller,
-        signer: Signatory,
+        signers: Arc<[Signatory]>,
     ) -> Result<bool, Unavailable> {
-        let look = || self.read(caller, move |reader, _| Ok(reader.is_present_key(signer)));
+        let look = || {
+            let signers = signers.clone();
+            self.read(caller, move |reader, _| {
+                Ok(signers.iter().all(|&it| reader.is_present_key(it)))
+            })
+        };
         if look().await? {
             return Ok(true);
         }
@@ -298,6 +303,24 @@ impl Backend for NodeBackend {
             let status = reader.book(query.wallet, query.height)?;
             let share = query.signed.then(|| sign(seat, &status)).transpose()?;
             Ok(BookAnswer { status, share })
+        })
+        .await
+    }
+
+    async fn survey(
+        &self,
+        caller: &Caller,
+        wallets: Arc<[WalletId]>,
+        query: SurveyQuery,
+    ) -> Result<SurveyAnswer, Unavailable> {
+        if query.height.is_none() {
+            self.confirm_current(self.now()).await?;
+        }
+        self.read(caller, move |reader, seat| {
+            let (status, mut summaries) = reader.survey(&wallets, query.height)?;
+            summaries.retain(|_| query.summaries);
+            let share = query.signed.then(|| sign(seat, &status)).transpose()?;
+            Ok(SurveyAnswer { status, summaries, share })
         })
         .await
     }

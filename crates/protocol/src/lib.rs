@@ -54,6 +54,7 @@ mod routing;
 mod sealed_cut;
 mod signing;
 mod statements;
+mod survey;
 mod time;
 mod transfer;
 mod version;
@@ -112,6 +113,7 @@ pub use signing::{
     verify_key_proofs,
 };
 pub use statements::{LinkSigner, Row, Sheet, SheetRow, Statements, StorageStatement};
+pub use survey::{AccountSummary, SurveyStatus, WalletSummary};
 pub use time::{Now, Timestamp, Uptime};
 pub use transfer::{Reference, Transfer, TransferError, TransferId, TransferOrder};
 pub use version::{FIRST_VERSION, NEWEST_VERSION, Rules};

@@ -13,7 +13,9 @@ use tonic::codec::{Codec, DecodeBuf, Decoder};
 use tonic::metadata::MetadataValue;
 use tonic_prost::ProstEncoder;
 
-use crate::proto::{GetStatementResponse, GetTransferResponse, SubmitResponse};
+use crate::proto::{
+    GetStatementResponse, GetTransferResponse, GetTransfersResponse, SubmitResponse,
+};
 
 /// Many times what the fullest request or page has.
 const MAX_FIELDS: usize = 16 << 10;
@@ -65,7 +67,8 @@ fn decode<M: Message + Default + 'static>(bytes: &mut impl Buf) -> Result<M, Sta
         }
         let (tag, kind) = decode_key(bytes).map_err(malformed)?;
         if kind == WireType::LengthDelimited && holds_a_list::<M>(tag) {
-            fields += nested_fields(bytes.chunk()).map_err(malformed)?;
+            let is_deep = TypeId::of::<M>() == TypeId::of::<GetTransfersResponse>();
+            fields += nested_fields(bytes.chunk(), is_deep).map_err(malformed)?;
         }
         if fields <= MAX_FIELDS {
             message.merge_field(tag, kind, bytes, DecodeContext::default()).map_err(malformed)?;
@@ -82,17 +85,22 @@ fn holds_a_list<M: 'static>(tag: u32) -> bool {
     let holders = [
         TypeId::of::<SubmitResponse>(),
         TypeId::of::<GetTransferResponse>(),
+        TypeId::of::<GetTransfersResponse>(),
         TypeId::of::<GetStatementResponse>(),
     ];
     tag == 1 && holders.contains(&TypeId::of::<M>())
 }
 
 /// Counts the fields of the message that begins here with its length, and allocates nothing.
-fn nested_fields(mut bytes: &[u8]) -> Result<usize, DecodeError> {
+/// If it `is_deep`, those of its first field count too.
+fn nested_fields(mut bytes: &[u8], is_deep: bool) -> Result<usize, DecodeError> {
     let size_bytes = decode_length_delimiter(&mut bytes)?;
     let (mut rest, mut fields) = (bytes.get(..size_bytes).unwrap_or_default(), 0);
     while !rest.is_empty() && fields <= MAX_FIELDS {
         let (tag, kind) = decode_key(&mut rest)?;
+        if is_deep && (tag, kind) == (1, WireType::LengthDelimited) {
+            fields += nested_fields(rest, false)?;
+        }
         skip_field(kind, tag, &mut rest, DecodeContext::default())?;
         fields += 1;
     }

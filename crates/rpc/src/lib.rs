@@ -8,6 +8,7 @@ mod books;
 mod codec;
 mod convert;
 mod refusal;
+mod surveys;
 
 pub use answers::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord,
@@ -16,6 +17,7 @@ pub use answers::{
 pub use books::{BookAnswer, BookEntriesQuery, BookPage, BookQuery, Origin, RecordsQuery};
 pub use convert::{Malformed, Replies};
 pub use refusal::{Reason, Refusal};
+pub use surveys::{SurveyAnswer, SurveyQuery, Surveyed};
 
 /// The types generated from `proto/tidewater/v1/tidewater.proto`.
 #[allow(missing_docs, clippy::all, clippy::too_many_lines)]
@@ -32,5 +34,9 @@ pub const MAX_TRANSFERS_PER_REQUEST: usize = 1024;
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The most records in a page of the log, and the most positions that one call can ask for.
 pub const MAX_PAGE_RECORDS: usize = 1024;
+/// The most ids in one look-up. So many fit in a URL.
+pub const MAX_LOOKED_UP_IDS: usize = 100;
+/// The most wallets in one survey.
+pub const MAX_SURVEYED_WALLETS: usize = 1024;
 /// The most entries that one call can ask for. A book's opening entries may come on top.
 pub const MAX_BOOK_PAGE_ENTRIES: usize = 1 << 15;

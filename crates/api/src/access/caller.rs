@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
+use tidewater_protocol::WalletId;
 use tidewater_scheduler::{Party, Readers, Stage, Turn, thread_cpu_time};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -38,7 +39,7 @@ impl Caller {
     /// A caller inside the validator, such as its console, with a quota of its own.
     pub fn local() -> Self {
         let readers = Readers::new(CREDENTIAL_READ_THREADS as f64);
-        Self(Account::new(b"local", Limits::LOCAL, None, &readers))
+        Self(Account::new(b"local", false, Limits::LOCAL, None, &readers).into())
     }
 
     /// Which client it is.
@@ -49,6 +50,16 @@ impl Caller {
     /// Whether it has shown a credential, or is inside the validator.
     pub fn has_credential(&self) -> bool {
         !self.0.is_stranger()
+    }
+
+    /// Whether its credential opens every wallet, and the log.
+    pub(crate) fn reads_all(&self) -> bool {
+        self.0.wallets.is_none()
+    }
+
+    /// Whether it opens this wallet.
+    pub(crate) fn reads(&self, wallet: WalletId) -> bool {
+        self.0.wallets.as_ref().is_none_or(|it| it.contains(&wallet))
     }
 
     /// Pays for reads that the API has not charged yet, unless the client is in debt.

@@ -23,7 +23,7 @@ use super::{Call, Gate, Holding};
 use crate::connections::Connection;
 use crate::error::CallError;
 use crate::permission::{Openness, Permission};
-use crate::service::Service;
+use crate::service::{Lists, Service};
 use crate::{Backend, grpc, grpc_tools, http, oversized};
 
 /// What the queues and the allocator take for each piece of an answer, beside its bytes.
@@ -36,6 +36,7 @@ pub(crate) struct Door {
     openness: Openness,
     backend: Arc<dyn Backend>,
     routes: Router,
+    lists: Arc<Lists>,
 }
 
 impl Door {
@@ -44,6 +45,7 @@ impl Door {
             gate,
             openness,
             backend,
+            lists: Arc::default(),
             routes: http::routes().merge(grpc::routes()).merge(grpc_tools::routes()),
         }
     }
@@ -99,7 +101,12 @@ impl Door {
             _ = bad_submissions.try_update(Relaxed, Relaxed, |count| count.checked_sub(1));
         }
         let permission = Permission::shown_in(&head.headers, self.openness);
-        head.extensions.insert(Service::new(self.backend.clone(), call.clone(), permission));
+        head.extensions.insert(Service::new(
+            self.backend.clone(),
+            call.clone(),
+            permission,
+            self.lists.clone(),
+        ));
         let is_grpc = grpc::is_routed_here(head.uri.path());
         let kept = Kept::by_encoder_of(head.uri.path());
         let body = paced(body, call.clone(), is_grpc);

@@ -6,6 +6,8 @@
 //! leave as much of each rate as it has lately taken, and gives way if it holds the most of a stock.
 //! Its first calls are outside the shared quota, so no number of others can shut it out.
 //!
+//! Credentials that are limited to wallets are many, so they share a quota in the same way, apart from strangers.
+//!
 //! Work is charged in small pieces, and each piece waits until its sender owes nothing. So one
 //! stranger takes from the shared quota no faster than its own refills.
 
@@ -18,7 +20,7 @@ mod pacing;
 mod quota;
 mod rate;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -26,6 +28,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
+use tidewater_protocol::WalletId;
 use tidewater_scheduler::Readers;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 
@@ -89,9 +92,13 @@ impl Gate {
         let stranger_limits = config.anonymous_limits();
         let together = stranger_limits.of_all_strangers();
         let all_strangers = Quota::new(together, ALL_STRANGERS_READ_THREADS);
+        let all_sponsored = Quota::new(config.sponsored_limits(), ALL_STRANGERS_READ_THREADS);
+        let all_sponsored = Arc::new(Mutex::new(all_sponsored.shared()));
         let credentials = config.clients.iter().map(|client| {
-            let account = Account::new(&client.token_sha256, client.limits, None, &readers);
-            (client.token_sha256, account)
+            let shared = client.wallets.is_some().then(|| all_sponsored.clone());
+            let account =
+                Account::new(&client.token_sha256, false, client.limits(), shared, &readers);
+            (client.token_sha256, Arc::new(Account { wallets: client.wallets.clone(), ..account }))
         });
         Self {
             credentials: credentials.collect(),
@@ -121,18 +128,18 @@ impl Gate {
         }
         let shared = Some(self.all_strangers.clone());
         let new = || {
-            let mut account = Account::new(
+            let mut fresh = Account::new(
                 origin.to_string().as_bytes(),
+                true,
                 self.stranger_limits,
                 shared,
                 &self.readers,
             );
-            let fresh = Arc::get_mut(&mut account).expect("it is new");
             fresh.backlog = self.strangers_backlog.of_another();
             if address.ip().to_canonical().is_loopback() {
                 fresh.bad_submissions = self.loopbacks_bad_submissions.clone();
             }
-            account
+            Arc::new(fresh)
         };
         strangers.entry(origin).or_insert_with(new).clone()
     }
@@ -152,6 +159,8 @@ fn origin(address: SocketAddr) -> SocketAddr {
 pub(crate) struct Account {
     id: ClientId,
     limits: Limits,
+    /// Those that it may read without a pass, unless it may read all.
+    wallets: Option<BTreeSet<WalletId>>,
     own: Mutex<Quota>,
     shared: Option<Arc<Mutex<Quota>>>,
     readers: Readers,
@@ -168,17 +177,19 @@ pub(crate) struct Account {
 impl Account {
     fn new(
         name: &[u8],
+        is_stranger: bool,
         limits: Limits,
         shared: Option<Arc<Mutex<Quota>>>,
         readers: &Readers,
-    ) -> Arc<Self> {
+    ) -> Self {
         let [a, b, c, d, e, f, g, h, ..] = <[u8; 32]>::from(Sha256::digest(name));
-        let id = ClientId::new(u64::from_le_bytes([a, b, c, d, e, f, g, h]), shared.is_some());
+        let id = ClientId::new(u64::from_le_bytes([a, b, c, d, e, f, g, h]), is_stranger);
         let threads =
             if shared.is_some() { STRANGER_READ_THREADS } else { CREDENTIAL_READ_THREADS };
         let own = Mutex::new(Quota::new(limits, threads));
-        Arc::new(Self {
+        Self {
             id,
+            wallets: is_stranger.then(BTreeSet::new),
             limits,
             own,
             shared,
@@ -188,7 +199,7 @@ impl Account {
             first_steps: AtomicUsize::new(0),
             bad_submissions: Arc::default(),
             eviction: Arc::default(),
-        })
+        }
     }
 
     pub fn id(&self) -> ClientId {
@@ -196,7 +207,7 @@ impl Account {
     }
 
     fn is_stranger(&self) -> bool {
-        self.shared.is_some()
+        self.id.is_stranger()
     }
 
     /// Every quota that applies, always locked in the same order.
@@ -474,6 +485,36 @@ mod tests {
         assert_eq!(second.take_transfers(&[1; 9]).0, 7);
         drop(first);
         assert!(stranger(&gate, 1, 3000).begin_call().is_ok());
+    }
+
+    #[test]
+    fn five_hundred_sponsored_firms_take_less_memory_than_two_credentials_and_none_starves_another()
+    {
+        let firm = |it: u32| {
+            let wallets = Some(BTreeSet::new());
+            Credential { wallets, limits: None, ..Credential::new("", &it.to_string(), LIMITS) }
+        };
+        let with = |clients| ApiConfig { clients, ..ApiConfig::default() };
+        let (config, own) =
+            (with((0..500).map(firm).collect()), Credential::new("", "", Limits::CREDENTIAL));
+        assert!(config.most_held_bytes() < with(vec![own; 2]).most_held_bytes());
+
+        let gate = Gate::for_test(&config);
+        let firms =
+            Vec::from_iter((0..500).map(|it| gate.credential(it.to_string().as_bytes()).unwrap()));
+        let (modest, greedy) = firms.split_last().unwrap();
+        let mut calls = Vec::new();
+        for firm in greedy {
+            calls.extend((0..100).map_while(|_| firm.clone().begin_call().ok()));
+            calls.last().unwrap().take_transfers(&[1; 20_000]);
+            (0..100).for_each(|_| _ = calls.last().unwrap().pay_for_reads(64));
+        }
+        assert!(greedy.iter().all(|it| it.own.lock().make_room(it, Stock::Calls, 64) < 64));
+        // What they have taken of the rates keeps them back, and not a newcomer.
+        std::thread::sleep(Duration::from_millis(100));
+        let call = modest.clone().begin_call().unwrap();
+        assert_eq!((call.take_transfers(&[1; 100]).0, call.pay_for_reads(64).is_ok()), (100, true));
+        assert!(!call.client().is_stranger() && stranger(&gate, 1, 1).begin_call().is_ok());
     }
 
     #[test]

@@ -38,6 +38,7 @@ fn declared() -> (Router, utoipa::openapi::OpenApi) {
         OpenApiRouter::with_openapi(<Header as utoipa::OpenApi>::openapi())
             .routes(routes!(submit::submit))
             .routes(routes!(reads::transfer))
+            .routes(routes!(reads::transfers))
             .routes(routes!(reads::balance))
             .routes(routes!(reads::settings))
             .routes(routes!(reads::hold))

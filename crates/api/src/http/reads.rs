@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use tokio_stream::StreamExt;
 use utoipa::IntoParams;
 
+use super::submit::Answers;
 use super::{json, schema};
 use crate::error::CallError;
 use crate::service::Service;
@@ -41,6 +42,34 @@ pub(super) async fn transfer(
 ) -> Reply<json::Answer> {
     let Path(id) = id?;
     Ok(Json(json::Answer::of_lookup(id, service.transfer(id).await?)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Ids {
+    /// 1 to 100, with commas between them.
+    ids: String,
+}
+
+/// Look many transfers up by their ids.
+#[utoipa::path(
+    get, path = "/v1/lookups", tag = "transfers", params(Ids),
+    responses(
+        (status = OK, description = "Where each stands", body = Answers),
+        (status = "default", description = "The call failed", body = json::Problem),
+    ),
+)]
+pub(super) async fn transfers(
+    Extension(service): Extension<Service>,
+    query: InQuery<Ids>,
+) -> Result<Response, CallError> {
+    let ids: Result<Vec<TransferId>, _> = query?.ids.split(',').map(str::parse).collect();
+    let ids =
+        ids.map_err(|_| CallError::Malformed("`ids` must be ids with commas between them".into()))?;
+    let lookups = service.transfers(ids.clone()).await?;
+    let answers = ids.into_iter().zip(lookups).map(|(id, it)| json::Answer::of_lookup(id, it));
+    service.write(move || Json(Answers { answers: answers.collect() }).into_response()).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -176,7 +205,7 @@ pub(super) struct StatementOptions {
     cursor: Option<u64>,
     /// Without a cursor: begin a few records after the block at this height, and not at the newest.
     near: Option<u64>,
-    /// 100 by default, and at most 200.
+    /// 100 by default. At most 1,024, or 200 with `debits`.
     limit: usize,
     /// Whether each record comes with its receipt.
     proofs: bool,

@@ -43,7 +43,7 @@ pub(super) struct Submission {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Answers {
     /// One for each transfer, in the order of the request.
-    answers: Vec<json::Answer>,
+    pub answers: Vec<json::Answer>,
 }
 
 /// Submit transfers.

@@ -3,19 +3,23 @@
 
 mod books;
 mod following;
+mod surveys;
 
 use std::sync::Arc;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{
     Batch, BatchDigest, CertifiedHandover, Currency, Digest, Epoch, EpochShare, Genesis,
-    Governance, Height, LatestGovernance, Timestamp, TransferId, Uptime, codec,
+    Governance, Height, LatestGovernance, Position, ProvenResults, Timestamp, TransferId, Uptime,
+    codec,
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
-    MAX_PAGE_RECORDS, NodeStatus, Reason, SettingsAnswer, SettingsQuery, StatementPage,
-    StatementQuery,
+    MAX_LOOKED_UP_IDS, MAX_PAGE_RECORDS, NodeStatus, Reason, SettingsAnswer, SettingsQuery,
+    StatementPage, StatementQuery,
 };
 
+pub(crate) use self::surveys::Lists;
 use crate::access::{Call, Holding};
 use crate::error::CallError;
 use crate::permission::{Permission, Subject};
@@ -24,8 +28,8 @@ use crate::{Backend, Caller, Unavailable};
 
 const DEFAULT_PAGE_RECORDS: usize = 100;
 const GOVERNANCE_BYTES_PER_READ: usize = 16 << 10;
-/// A statement's records may lie far apart.
-const MAX_STATEMENT_RECORDS: usize = 200;
+/// An account's debits may lie far apart, and no timer ends their page.
+const MAX_DEBIT_RECORDS: usize = 200;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 /// About what a record with its receipt takes in memory, beside its transfer.
 const RECORD_BYTES: usize = 1 << 10;
@@ -33,6 +37,8 @@ const RECORD_BYTES: usize = 1 << 10;
 const FULL_HANDOVER_PAGE_BYTES: usize = 256 << 10;
 /// Where they lie far apart, the time that they take is charged on top.
 const RECORDS_PER_READ: usize = 16;
+/// The same in a statement that is delivered. So a bank without a credential can follow 5,000 movements a second.
+const OWN_RECORDS_PER_READ: usize = 64;
 /// About what a full page of blocks or of batches costs.
 const RAW_PAGE_READS: usize = 128;
 
@@ -43,11 +49,17 @@ pub(crate) struct Service {
     call: Arc<Call>,
     caller: Caller,
     permission: Arc<Permission>,
+    lists: Arc<Lists>,
 }
 
 impl Service {
-    pub fn new(backend: Arc<dyn Backend>, call: Arc<Call>, permission: Permission) -> Self {
-        Self { backend, caller: call.caller(), call, permission: Arc::new(permission) }
+    pub fn new(
+        backend: Arc<dyn Backend>,
+        call: Arc<Call>,
+        permission: Permission,
+        lists: Arc<Lists>,
+    ) -> Self {
+        Self { backend, lists, caller: call.caller(), call, permission: Arc::new(permission) }
     }
 
     async fn permit(&self, subject: Subject) -> Result<(), CallError> {
@@ -187,6 +199,38 @@ impl Service {
         Ok(self.backend.transfer(&self.caller, id).await?)
     }
 
+    pub async fn transfers(&self, ids: Vec<TransferId>) -> Result<Vec<Lookup>, CallError> {
+        if !(1..=MAX_LOOKED_UP_IDS).contains(&ids.len()) {
+            return Err(CallError::Malformed(format!("give 1 to {MAX_LOOKED_UP_IDS} ids")));
+        }
+        self.call.pay_for_page(1 + ids.len() / RECORDS_PER_READ).await?;
+        let (mut lookups, mut held) = (Vec::new(), Vec::new());
+        // Those that are pending share a poll of the quorum.
+        let mut answers = stream::iter(ids)
+            .map(|id| self.backend.transfer(&self.caller, id))
+            .buffered(RECORDS_PER_READ);
+        while let Some(lookup) = answers.try_next().await? {
+            match &lookup {
+                Lookup::Settled(it, _) => {
+                    held.push(self.call.hold(RECORD_BYTES + it.bytes().len())?)
+                }
+                // Each costs a signature.
+                Lookup::Expired(_) => self.call.settle_reads(0, 1),
+                Lookup::Pending | Lookup::Behind => {}
+            }
+            lookups.push(lookup);
+        }
+        Ok(lookups)
+    }
+
+    /// Those of the block that holds this position, unless the log ends before it.
+    pub async fn results(&self, from: Position) -> Result<Option<ProvenResults>, CallError> {
+        self.call.pay_for_reads(1)?;
+        let page =
+            self.backend.log(&self.caller, LogQuery { from, limit: 1, proofs: true }).await?;
+        Ok(page.into_iter().find_map(|it| Some(it.receipt?.results)))
+    }
+
     pub async fn balance(&self, query: BalanceQuery) -> Result<BalanceAnswer, CallError> {
         self.call.pay_for_reads(1)?;
         self.check_currency(query.currency).await?;
@@ -251,13 +295,18 @@ impl Service {
     }
 
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, CallError> {
-        let limit = page_limit(query.limit, MAX_STATEMENT_RECORDS);
+        let limit = page_limit(
+            query.limit,
+            if query.debits { MAX_DEBIT_RECORDS } else { MAX_PAGE_RECORDS },
+        );
         self.check_currency(query.currency).await?;
         let page = self.backend.statement(&self.caller, StatementQuery { limit, ..query });
         let (subject, full_price) =
             (Subject::Account(query.wallet, query.currency), limit / RECORDS_PER_READ);
-        let price = |page: &StatementPage| page.records.len() / RECORDS_PER_READ;
+        let price = |page: &StatementPage| page.records.len() / OWN_RECORDS_PER_READ;
         let mut page = self.paid_in_advance(subject, full_price, page, price).await?;
+        let rest = page.records.split_off(one_page_of(&page.records));
+        page.next_cursor = rest.first().map(|it| it.position).or(page.next_cursor);
         keep_period(&mut page, &query);
         Ok(page)
     }
@@ -304,12 +353,18 @@ impl Service {
 }
 
 fn keep_one_page(mut records: Vec<LogRecord>) -> Vec<LogRecord> {
+    records.truncate(one_page_of(&records));
+    records
+}
+
+/// How many of them fit.
+fn one_page_of(records: &[LogRecord]) -> usize {
     let mut bytes = 0;
-    records.retain(|record| {
+    let fits = |record: &&LogRecord| {
         bytes += record.transfer.bytes().len();
         bytes <= MAX_PAGE_BYTES
-    });
-    records
+    };
+    records.iter().take_while(fits).count()
 }
 
 /// Dates can go back, but none is after its timestamp. So only a timestamp ends the search (T2).

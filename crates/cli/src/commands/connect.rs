@@ -63,6 +63,9 @@ pub struct Connect {
     /// A file of wallets to watch, with one address on each line. Those of --key are always watched.
     #[arg(long, value_name = "FILE")]
     watch: Vec<PathBuf>,
+    /// Without a member's pass: go on without the movements of this watched wallet, whose key you no longer have.
+    #[arg(long, value_name = "ADDRESS")]
+    unwatch: Vec<WalletId>,
     /// Where the API listens.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7500")]
     listen: SocketAddr,
@@ -137,7 +140,8 @@ impl Connect {
             store => store?,
         };
         let handovers = client.network().handovers_file().expect("the command keeps them");
-        let watchlist = Watchlist::open(store.clone(), handovers, Position(self.from)).await;
+        let watchlist =
+            Watchlist::open(store.clone(), handovers, Position(self.from), self.unwatch).await;
         let watchlist = watchlist.with_context(|| {
             format!("cannot keep the watched wallets beside {}", handovers.display())
         })?;
@@ -183,13 +187,10 @@ fn read_wallets(path: &Path) -> anyhow::Result<Vec<WalletId>> {
 
 /// A feed that began beyond the log's end would never file the credits up to there.
 async fn check_first(client: &Client, from: u64) -> anyhow::Result<Position> {
-    if let Some(last) = from.checked_sub(1) {
-        let records = client.log(Position(last), 1).await;
-        let records = records.map_err(|error| {
-            anyhow!("cannot tell whether the log reaches --from {from}: {error}")
-        })?;
-        ensure!(!records.is_empty(), "--from {from} is beyond the end of the log");
-    }
+    let bookmark = client.bookmark(Position(from)).await;
+    let bookmark = bookmark
+        .map_err(|error| anyhow!("cannot tell whether the log reaches --from {from}: {error}"))?;
+    ensure!(bookmark.is_some(), "--from {from} is beyond the end of the log");
     Ok(Position(from))
 }
 

@@ -158,7 +158,7 @@ fn advice(connector: &Connector) -> Option<String> {
 }
 
 /// Follows that advice, and gives the position.
-fn rewind(folder: &Folder, connector: &Connector) -> usize {
+pub fn rewind(folder: &Folder, connector: &Connector) -> usize {
     eventually("it sees that the log is another", || advice(connector).is_some());
     assert_eq!(connector.call("movements", None).0, 503);
     let command = format!("--json connect --api-token {TOKEN} {}", advice(connector).unwrap());

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tidewater_testkit::expect_failure;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 
 use crate::connector::Connector;
 use crate::connector_keys::payment;
-use crate::harness::{ALICE, Folder};
+use crate::harness::{ALICE, Folder, eventually};
 
 const WALLETS: usize = 100;
 const PREFACE_BYTES: usize = 24;
@@ -54,10 +53,16 @@ fn a_call_takes_fewer_reads_than_the_group_has_wallets() {
     let connector = Connector::start(&folder, &options);
     let [_, reads] = ["FIRST", "NEXT"].map(|key| {
         assert_eq!(connector.order("payments", key, payment(&folder, ALICE)).0, 200);
+        assert_eq!(connector.call("payments?reference=NONE", None).0, 404);
         requests.swap(0, Relaxed)
     });
     assert!(reads > 0);
-    expect_failure("groups-1", "a read for each wallet", || {
-        assert!(reads < WALLETS, "a read for each wallet: {reads}");
+    assert!(reads < WALLETS, "a read for each wallet: {reads}");
+
+    // The ledger would take three calls for each: the height, the head and the record.
+    eventually("a filed payment takes fewer than two", || {
+        requests.store(0, Relaxed);
+        (0..20).for_each(|_| assert_eq!(connector.call("payments?reference=FIRST", None).0, 200));
+        requests.load(Relaxed) < 40
     });
 }

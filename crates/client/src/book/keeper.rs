@@ -24,6 +24,8 @@ pub(super) struct Keeper {
     must_load: bool,
     /// When the epoch of the last catch-up began. That tells it from one that an accepted loss has undone.
     epoch: Option<Timestamp>,
+    /// The ledger's time at that catch-up.
+    read_at: Timestamp,
     /// It changes whenever the log may have lost entries that it had.
     lineage: u64,
     slow_merge: Option<Merge>,
@@ -31,20 +33,42 @@ pub(super) struct Keeper {
 
 impl Keeper {
     pub fn new(client: Client, wallet: WalletId, shelf: Shelf, horizon: Option<Duration>) -> Self {
-        let (copy, (epoch, lineage, slow_merge)) =
+        let (copy, (epoch, read_at, lineage, slow_merge)) =
             (Copy::empty(shelf.first_head), Default::default());
-        Self { client, wallet, horizon, shelf, copy, must_load: true, epoch, lineage, slow_merge }
+        Self {
+            client,
+            wallet,
+            horizon,
+            shelf,
+            copy,
+            must_load: true,
+            epoch,
+            read_at,
+            lineage,
+            slow_merge,
+        }
     }
 
     pub fn drop_copy(&mut self) {
         (self.copy, self.must_load) = (Copy::empty(self.shelf.first_head), false);
     }
 
+    /// Whether no catch-up so far has had a later head.
+    pub fn is_before(&self, status: &BookStatus) -> bool {
+        self.read_at <= status.timestamp
+    }
+
     /// A copy at a head that is at or after every receipt that anybody held, that head as a claim
-    /// names it, and its lineage.
-    pub async fn catch_up(&mut self) -> Result<(Copy, Head, u64), ReadError> {
+    /// names it, and its lineage. Such a head may be `given`, with its epoch.
+    pub async fn catch_up(
+        &mut self,
+        mut given: Option<(Timestamp, BookStatus)>,
+    ) -> Result<(Copy, Head, u64), ReadError> {
         loop {
-            let (epoch, status) = self.client.confirmed_book(self.wallet).await?;
+            let (epoch, status) = match given.take() {
+                Some(given) => given,
+                None => self.client.confirmed_book(self.wallet).await?,
+            };
             if self.must_load {
                 self.load(&status).await;
             }
@@ -53,7 +77,7 @@ impl Keeper {
                 Ok(copy) => {
                     let (old, is_first) =
                         (std::mem::replace(&mut self.copy, copy), self.epoch.is_none());
-                    self.epoch = Some(epoch);
+                    (self.epoch, self.read_at) = (Some(epoch), status.timestamp);
                     // Even an empty copy shows that this folder pays for the wallet.
                     if old.reach != self.copy.reach || (is_first && old.reach.count == 0) {
                         self.save().await;

@@ -14,16 +14,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
 use tidewater_protocol::{
-    BookEntry, Head, Position, Receipt, Reference, Transfer, Verified, WalletId,
+    BookEntry, BookStatus, Head, Position, Receipt, Reference, Transfer, Verified, WalletId,
 };
 
 use self::copy::{Copy, Shelf};
 use self::keeper::Keeper;
 pub(crate) use self::keeper::blocking;
 use self::records::Records;
-use crate::{Client, ReadError};
+use crate::reads::CALLS_AT_ONCE;
+use crate::{Client, Findings, ReadError};
 
 /// An older copy is not searched. A head stays valid for 30 s longer than any order that claims it.
 const MAX_AGE: Duration = Duration::from_secs(10);
@@ -88,6 +90,50 @@ impl Book {
     /// Reads on to a head that is at or after every receipt that anybody held when this was called.
     pub async fn catch_up(&self) -> Result<(), ReadError> {
         self.snapshot(Some(Instant::now())).await.map(drop)
+    }
+
+    /// The same for these books, as of a survey of their wallets in this order. Only those that have changed are read.
+    pub async fn catch_up_all(books: &[Self], findings: &Findings) -> Result<(), ReadError> {
+        let behind = books
+            .iter()
+            .zip(findings.summaries())
+            .filter(|(book, it)| !book.confirm(findings, it.head));
+        let steps =
+            Vec::from_iter(behind.map(|(book, it)| book.catch_up_to(findings, findings.book(it))));
+        stream::iter(steps).buffer_unordered(CALLS_AT_ONCE).try_collect().await
+    }
+
+    /// Says whether the copy is as recent as the survey, which it is if it has that head.
+    fn confirm(&self, &Findings { began, epoch, .. }: &Findings, head: Head) -> bool {
+        let mut latest = self.0.latest.write();
+        let Some(old) = latest.as_mut().filter(|it| !it.is_damaged.load(Relaxed)) else {
+            return false;
+        };
+        if old.began < began && old.head == head.in_epoch(epoch) {
+            let (copy, is_damaged) = (old.copy.clone(), false.into());
+            *old = Arc::new(Snapshot { copy, began, is_damaged, ..**old });
+        }
+        old.began >= began
+    }
+
+    async fn catch_up_to(
+        &self,
+        &Findings { began, epoch, .. }: &Findings,
+        status: BookStatus,
+    ) -> Result<(), ReadError> {
+        let mut keeper = self.0.keeper.lock().await;
+        // A catch-up that began earlier may have come further, and a head can be read for only a few seconds.
+        let is_usable = self.0.latest.read().as_ref().is_none_or(|it| !it.is_damaged.load(Relaxed));
+        if is_usable
+            && keeper.0.is_before(&status)
+            && let Ok((copy, head, lineage)) = keeper.0.catch_up(Some((epoch, status))).await
+        {
+            *self.0.latest.write() =
+                Some(Snapshot { copy, head, began, lineage, is_damaged: false.into() }.into());
+            return Ok(());
+        }
+        drop(keeper);
+        self.snapshot(Some(began)).await.map(drop)
     }
 
     /// Searches the copy, after catching up if that is 10 s old.
@@ -189,7 +235,7 @@ impl Book {
             keeper.drop_copy();
         }
         let began = Instant::now();
-        let caught_up = keeper.catch_up().await;
+        let caught_up = keeper.catch_up(None).await;
         *failure = caught_up.as_ref().err().map(|error| (Instant::now(), error.clone()));
         let (copy, head, lineage) = caught_up?;
         let snapshot = Arc::new(Snapshot { copy, head, began, lineage, is_damaged: false.into() });

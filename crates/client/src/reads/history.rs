@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use tidewater_protocol::{
-    Balance, Confirmed, Currency, DebitCount, Height, Position, Timestamp, WalletId,
+    Balance, BlockResults, Confirmed, Currency, DebitCount, Height, Position, Timestamp, WalletId,
 };
-use tidewater_rpc::{BalanceQuery, LogRecord, StatementQuery};
+use tidewater_rpc::{BalanceQuery, LogRecord, MAX_PAGE_RECORDS, StatementQuery};
 
 use super::accounts::{confirm_balance, confirm_closing_height, confirm_count};
 use super::race::race;
@@ -19,6 +19,7 @@ use crate::roster::Roster;
 use crate::statement::proven_until;
 use crate::{AccountStatement, Client, ReadError, Validator};
 
+/// In the first page, unless more are known to be due. Each later page is twice as long, up to the most.
 const PAGE_RECORDS: usize = 100;
 /// Room in a first page for the record before the start, and for a few after the closing balance.
 const SPARE_RECORDS: u64 = 4;
@@ -72,17 +73,19 @@ pub(crate) struct End {
     earlier: Option<Height>,
     /// Whether the reading and both its counts are of debits alone (E23).
     debits: bool,
+    /// The position of the closing balance's last transfer, if that is known. It spares a poll of the quorum.
+    latest: Option<Position>,
 }
 
 impl From<Balance> for End {
     fn from(closing: Balance) -> Self {
-        Self { closing, earlier: None, debits: false }
+        Self { closing, earlier: None, debits: false, latest: None }
     }
 }
 
 impl From<DebitCount> for End {
     fn from(DebitCount(closing): DebitCount) -> Self {
-        Self { closing, earlier: None, debits: true }
+        Self { closing, earlier: None, debits: true, latest: None }
     }
 }
 
@@ -150,6 +153,21 @@ impl Client {
         Ok(self.reading(start, end, keep).await?.kept)
     }
 
+    /// The same up to `block`, and the checkpoint there. `closing` is of that block or a later one, and
+    /// `latest` is the position of its last transfer.
+    pub(super) async fn history_until<T>(
+        &self,
+        start: Start,
+        (closing, latest): (Balance, Option<Position>),
+        block: &BlockResults,
+        keep: impl Fn(LogRecord) -> Option<T> + Copy,
+    ) -> Result<(Vec<T>, Checkpoint), ReadError> {
+        let earlier = (latest >= Some(block.next_position())).then_some(block.height);
+        let end = End { earlier, latest: latest.filter(|_| earlier.is_none()), ..closing.into() };
+        let reading = self.reading(start, end, keep).await?;
+        Ok((reading.kept, reading.closing.map_or(closing, |it| it.statement).into()))
+    }
+
     async fn reading<T>(
         &self,
         start: Start,
@@ -169,7 +187,7 @@ async fn history_from<T>(
     roster: &Roster,
     validator: &Validator,
     start: Start,
-    end @ End { closing, earlier, debits }: End,
+    end @ End { closing, earlier, debits, .. }: End,
     keep: impl Fn(LogRecord) -> Option<T>,
     verified: &AtomicU32,
 ) -> Result<Reading<T>, ReadError> {
@@ -225,18 +243,19 @@ async fn history_from<T>(
 async fn walk(
     validator: &Validator,
     start: Start,
-    End { closing, earlier, debits }: End,
+    End { closing, earlier, debits, latest }: End,
     mut take: impl FnMut(LogRecord),
     verified: &AtomicU32,
 ) -> Result<Option<Height>, ReadError> {
     // Each record costs a signature check.
     let due = match start {
-        Start::Since(_) => closing.count,
-        Start::After(checkpoint) => closing.count.saturating_sub(checkpoint.count),
+        Start::After(it) if earlier.is_none() => closing.count.saturating_sub(it.count),
+        _ => closing.count.min(PAGE_RECORDS as u64),
     };
-    let limit = (due.min(PAGE_RECORDS as u64) + SPARE_RECORDS) as usize;
+    let limit = (due + SPARE_RECORDS).min(MAX_PAGE_RECORDS as u64) as usize;
     let newest = StatementQuery::newest(closing.wallet, closing.currency, limit);
-    let mut query = StatementQuery { proofs: true, near: earlier, debits, ..newest };
+    let mut query =
+        StatementQuery { proofs: true, near: earlier, debits, cursor: latest, ..newest };
     loop {
         let page = with_retries(move || validator.statement(query)).await?;
         verified.fetch_add(page.records.len() as u32, Relaxed);
@@ -250,7 +269,8 @@ async fn walk(
             }
             take(record);
         }
-        (query.cursor, query.limit) = (page.next_cursor, PAGE_RECORDS);
+        query.cursor = page.next_cursor;
+        query.limit = (2 * query.limit).clamp(PAGE_RECORDS, MAX_PAGE_RECORDS);
         if query.cursor.is_none() {
             return Ok(None);
         }

@@ -11,15 +11,18 @@ mod hedged;
 mod history;
 mod race;
 mod rotation;
+mod survey;
 mod wallet_follower;
+mod wallets_follower;
 
 use std::sync::Arc;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{
-    Committee, Confirmed, Expired, Position, Receipt, SignerSet, Statement, Tally, Transfer,
-    TransferError, TransferId, Verified,
+    BlockResults, Committee, Confirmed, Expired, Position, Receipt, SignerSet, Statement, Tally,
+    Transfer, TransferError, TransferId, Verified,
 };
-use tidewater_rpc::{LogQuery, LogRecord, Lookup};
+use tidewater_rpc::{LogQuery, LogRecord, Lookup, MAX_LOOKED_UP_IDS};
 
 pub use self::absence::NotInLog;
 pub(crate) use self::book::{BookCursor, EarlierDebit, earlier_entry};
@@ -27,10 +30,16 @@ pub use self::follower::{Bookmark, Follower};
 use self::hedged::HedgedRead;
 pub(crate) use self::history::Start;
 pub use self::history::{Checkpoint, StatementEvidence};
+pub use self::survey::{Findings, Survey};
 pub use self::wallet_follower::WalletFollower;
+pub use self::wallets_follower::{Stretch, WalletsFollower};
+use crate::connection::with_retries;
 use crate::roster::Roster;
 use crate::waits::POLL_INTERVAL;
-use crate::{Client, FullId, ReadError, SubmitError, sent_ids};
+use crate::{Client, FullId, ReadError, SubmitError, Validator, sent_ids};
+
+/// So many reads of one task are under way at once, within a stranger's limits.
+pub(crate) const CALLS_AT_ONCE: usize = 8;
 
 /// What the network knows of a transfer.
 #[derive(Clone, Debug)]
@@ -99,8 +108,53 @@ impl Client {
     /// A page of the log with verified receipts, from the first validator that has any. An empty
     /// page comes with no proof, so it takes a quorum to say that the log ends before `from`.
     pub async fn log(&self, from: Position, limit: usize) -> Result<Vec<LogRecord>, ReadError> {
-        self.in_newest_epoch(|roster| read_log(roster, LogQuery { from, limit, proofs: true }))
-            .await
+        let query = LogQuery { from, limit, proofs: true };
+        let page = |it: Arc<Validator>| async move {
+            Ok(Some(it.log(query).await?).filter(|it| !it.is_empty()))
+        };
+        Ok(self.in_newest_epoch(|roster| unless_ended(roster, page)).await?.unwrap_or_default())
+    }
+
+    /// The same for the results of the block that holds a position. It takes no pass.
+    pub async fn results_at(&self, position: Position) -> Result<Option<BlockResults>, ReadError> {
+        let results =
+            |it: Arc<Validator>| async move { with_retries(|| it.results(position)).await };
+        self.in_newest_epoch(|roster| unless_ended(roster, results)).await
+    }
+
+    /// Where a follower stands that has this position next, if the log reaches it.
+    pub async fn bookmark(&self, position: Position) -> Result<Option<Bookmark>, ReadError> {
+        let Some(last) = position.0.checked_sub(1) else { return Ok(Some(position.into())) };
+        Ok(self
+            .results_at(Position(last))
+            .await?
+            .map(|it| Bookmark { position, block: Some(it.block) }))
+    }
+
+    /// As [`Self::lookup`] for each. Those that are in the log take one call for every 100.
+    pub async fn lookup_all(&self, ids: &[TransferId]) -> Result<Vec<Resolution>, ReadError> {
+        let mut all = Vec::new();
+        for ids in ids.chunks(MAX_LOOKED_UP_IDS) {
+            let read = |roster: Arc<Roster>| async move {
+                HedgedRead::new(&roster.validators, |it| with_retries(|| it.transfers(ids)))
+                    .next(1)
+                    .await
+            };
+            let mut lookups = self.in_newest_epoch(read).await.unwrap_or_default().into_iter();
+            let resolve = |(id, lookup): (TransferId, _)| async move {
+                match lookup {
+                    Some(Lookup::Settled(it, receipt)) => {
+                        Ok(Resolution::Settled(it, Verified::assume(receipt)))
+                    }
+                    _ => self.lookup(id).await,
+                }
+            };
+            let first = Vec::from_iter(ids.iter().map(|&id| (id, lookups.next())));
+            all.append(
+                &mut stream::iter(first).map(resolve).buffered(CALLS_AT_ONCE).try_collect().await?,
+            );
+        }
+        Ok(all)
     }
 
     /// Follows the log from a position on, or from a saved [`Bookmark`].
@@ -136,9 +190,18 @@ async fn wait_for_a_cure(error: &ReadError) {
     tokio::time::sleep(crate::connection::CONNECT_TIMEOUT).await;
 }
 
-async fn read_log(roster: Arc<Roster>, query: LogQuery) -> Result<Vec<LogRecord>, ReadError> {
-    let mut read = HedgedRead::new(&roster.validators, |validator| async move {
-        Ok((validator.connection.is_detour().await?, validator.log(query).await?))
+/// The first answer that has anything, or `None` once a quorum has said that the log ends before it.
+async fn unless_ended<T, Asking>(
+    roster: Arc<Roster>,
+    ask: impl Fn(Arc<Validator>) -> Asking,
+) -> Result<Option<T>, ReadError>
+where
+    Asking: Future<Output = Result<Option<T>, ReadError>>,
+{
+    let mut read = HedgedRead::new(&roster.validators, |validator| {
+        let shared = roster.validators.iter().find(|it| it.member == validator.member);
+        let asking = ask(shared.expect("it is one of them").clone());
+        async move { Ok((validator.connection.is_detour().await?, asking.await?)) }
     });
     let enough = roster.committee.quorum().min(roster.validators.len());
     // Anybody may answer at a former URL, so f+1 of them must be at their published ones (K4).
@@ -147,14 +210,14 @@ async fn read_log(roster: Arc<Roster>, query: LogQuery) -> Result<Vec<LogRecord>
     while ends < enough || members_lacking > 0 {
         let wanted = if ends == 0 { 1 } else { enough.saturating_sub(ends).max(members_lacking) };
         match read.next(wanted).await {
-            Ok((_, records)) if !records.is_empty() => return Ok(records),
+            Ok((_, found @ Some(_))) => return Ok(found),
             Ok((true, _)) => {}
             Ok((false, _)) => members_lacking = members_lacking.saturating_sub(1),
             Err(error) => return Err(if ends == 0 { error } else { ReadError::Unconfirmed }),
         }
         ends += 1;
     }
-    Ok(Vec::new())
+    Ok(None)
 }
 
 async fn look_up(roster: Arc<Roster>, id: TransferId) -> Result<Resolution, ReadError> {

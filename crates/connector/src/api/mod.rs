@@ -2,6 +2,7 @@
 
 mod feed;
 mod holds;
+mod lookups;
 mod monitoring;
 mod payments;
 
@@ -32,6 +33,7 @@ struct Header;
 pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router {
     let (calls, mut document) = OpenApiRouter::with_openapi(Header::openapi())
         .merge(feed::routes().with_state(feed.clone()))
+        .merge(lookups::routes(feed.clone()))
         .merge(holds::routes().with_state(payer.clone()))
         .merge(payments::routes().with_state(payer))
         .split_for_parts();
@@ -117,8 +119,12 @@ impl From<CallError> for Problem {
     fn from(error: CallError) -> Self {
         match error {
             CallError::Database(error) => error.into(),
-            CallError::NoKey | CallError::Refused(_) => Self::invalid(error.to_string()),
-            CallError::Open(_) => Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string()),
+            CallError::NoKey | CallError::Refused(_) | CallError::Forbidden(..) => {
+                Self::invalid(error.to_string())
+            }
+            CallError::Open(_) | CallError::Unchecked(_) => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
+            }
         }
     }
 }

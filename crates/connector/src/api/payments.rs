@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Json;
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::extract::rejection::{JsonRejection, PathRejection};
+use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Payer>> {
     OpenApiRouter::new()
         .routes(routes!(pay_batch))
         .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))
-        .routes(routes!(pay, find_payment))
+        .routes(routes!(pay))
         .routes(routes!(cancel))
         .routes(routes!(get_receipt))
 }
@@ -172,36 +172,6 @@ async fn pay_batch(
     Ok(Json(join_all(started).await))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-struct Wanted {
-    /// The reference or UETR under which it was paid.
-    reference: String,
-    /// The wallet that has paid it. Only a connector with `--keys-per-wallet` needs this.
-    #[param(value_type = Option<String>)]
-    from: Option<WalletId>,
-}
-
-/// Find one of your own payments. For those of others, search the movements.
-#[utoipa::path(
-    get, path = "/v1/payments", tag = "payments", params(Wanted),
-    responses(
-        (status = OK, description = "What has become of it so far", body = Payment),
-        (status = "default", description = "404: there is no such payment yet", body = Problem),
-    ),
-)]
-async fn find_payment(
-    State(payer): State<Arc<Payer>>,
-    wanted: Result<Query<Wanted>, QueryRejection>,
-) -> Result<Json<Payment>, Problem> {
-    let Query(Wanted { reference, from }) = wanted?;
-    let wallet = payer.keeper(from).map_err(Problem::invalid)?;
-    let unused = "no payment has this reference so far; for a final no, cancel it";
-    let found = payer.find(wallet, parse_reference(&reference)?).await?;
-    found.map(Json).ok_or(Problem::new(StatusCode::NOT_FOUND, unused))
-}
-
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Cancellation {
@@ -227,7 +197,7 @@ async fn cancel(
         (Key::of(&headers)?, payer.canceller(body?.from).map_err(Problem::invalid)?);
     let note = key.instruction(wallet, Action::Note, CANCELLED.into());
     let (reference, noted) = (note.reference, payer.start(note).await.await);
-    answer(payer.find(wallet, reference).await?.unwrap_or(noted))
+    answer(payer.find(wallet, reference, Instant::now()).await?.unwrap_or(noted))
 }
 
 #[derive(Serialize)]

@@ -51,6 +51,8 @@ pub enum Kind {
     FreezeStatus = 22,
     /// The head of a wallet's book.
     BookStatus = 23,
+    /// The books and accounts of many wallets.
+    SurveyStatus = 24,
 }
 
 /// How many signers make a statement certain.

@@ -8,7 +8,10 @@ use std::ops::Range;
 
 use tidewater_history::{Chunk, Signposts};
 use tidewater_ledger::{BookEntries, BookNumber, BookPage};
-use tidewater_protocol::{BookEntry, BookStatus, Head, Height, Position, WalletId};
+use tidewater_protocol::{
+    BlockResults, BookEntry, BookStatus, Head, Height, Position, SurveyStatus, WalletId,
+    WalletSummary,
+};
 
 use super::entries::{Present, Reading};
 use super::{Entry, ReadError, Reader, UnprovenEntry};
@@ -49,6 +52,24 @@ impl Reader {
     /// A wallet's book at the head, or at a height in the last few seconds before it (E11).
     pub fn book(&self, wallet: WalletId, height: Option<Height>) -> Result<BookStatus, ReadError> {
         self.recently(height, |ledger, height| Some(ledger.book(wallet, height)?.status))
+    }
+
+    /// The summaries of these wallets at the head, or at a recent height.
+    pub fn survey(
+        &self,
+        wallets: &[WalletId],
+        height: Option<Height>,
+    ) -> Result<(SurveyStatus, Vec<WalletSummary>), ReadError> {
+        let block = self.recently(height, |ledger, height| ledger.results_at(height).copied())?;
+        let (BlockResults { height, timestamp, .. }, mut summaries) = (block, Vec::new());
+        // Execution waits for each hold of the lock, so that is short.
+        for some in wallets.chunks(tidewater_ledger::Ledger::WARMED_AT_ONCE) {
+            summaries.append(&mut self.recently(Some(height), |ledger, height| {
+                some.iter().map(|&it| ledger.summary(it, height)).collect()
+            })?);
+        }
+        let (digest, log_length) = (SurveyStatus::digest_of(&summaries), block.next_position());
+        Ok((SurveyStatus { digest, height, timestamp, log_length }, summaries))
     }
 
     /// The newest of the entries that are wanted: at least one. It reads no further back once

@@ -6,6 +6,7 @@ mod history;
 mod proofs;
 mod reads;
 mod submit;
+mod surveys;
 mod wallets;
 
 use bytes::Bytes;

@@ -8,11 +8,11 @@ use tidewater_api::{
     Answer, Answers, Backend, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery,
     BookPage, BookQuery, Caller, ClientId, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
     NodeStatus, RecordsQuery, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
-    Unavailable, async_trait,
+    SurveyAnswer, SurveyQuery, Unavailable, async_trait,
 };
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, EpochShare, Epochs, Genesis, Governance, Height,
-    LatestGovernance, Position, Signatory, Transfer, TransferId, Uptime,
+    LatestGovernance, Position, Signatory, Transfer, TransferId, Uptime, WalletId,
 };
 
 /// Stands between an honest backend and its clients.
@@ -54,12 +54,12 @@ impl Backend for LyingBackend {
         self.honest.committee()
     }
 
-    async fn is_present_key(
+    async fn are_present_keys(
         &self,
         caller: &Caller,
-        signer: Signatory,
+        signer: Arc<[Signatory]>,
     ) -> Result<bool, Unavailable> {
-        self.honest.is_present_key(caller, signer).await
+        self.honest.are_present_keys(caller, signer).await
     }
 
     fn epochs(&self) -> Epochs {
@@ -168,6 +168,15 @@ impl Backend for LyingBackend {
         query: StatementQuery,
     ) -> Result<StatementPage, Unavailable> {
         self.honest.statement(caller, query).await
+    }
+
+    async fn survey(
+        &self,
+        caller: &Caller,
+        wallets: Arc<[WalletId]>,
+        query: SurveyQuery,
+    ) -> Result<SurveyAnswer, Unavailable> {
+        self.honest.survey(caller, wallets, query).await
     }
 
     async fn book(&self, caller: &Caller, query: BookQuery) -> Result<BookAnswer, Unavailable> {

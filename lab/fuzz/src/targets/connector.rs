@@ -31,8 +31,9 @@ async fn start(validator: &Running) -> SocketAddr {
     let port = TcpListener::bind("127.0.0.1:0").await.expect("a free port");
     let address = port.local_addr().expect("it is bound");
     let beside = validator.folder.path().join("connector.db");
-    let watchlist =
-        Watchlist::open(store.clone(), &beside, Position(0)).await.expect("there is room");
+    let watchlist = Watchlist::open(store.clone(), &beside, Position(0), Vec::new())
+        .await
+        .expect("there is room");
     tokio::spawn(
         Connector { payer, store, watchlist, token: TOKEN.into(), webhook: None }.run(port),
     );
@@ -54,6 +55,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         "POST /v1/watched\n\n{\"wallets\":[],\"from\":0,\"acknowledge\":0}".into(),
         "POST /v1/payments/cancel\nINV-6\n{}".into(),
         format!("GET /v1/receipts/{id}"),
+        "POST /v1/payments/lookup\n\n{\"references\":[\"INV-1\",\"INV-9\"]}".into(),
         "GET /v1/payments?reference=INV-1".into(),
         "GET /v1/movements?after=9223372036854775807&reference=INV-1".into(),
     ];

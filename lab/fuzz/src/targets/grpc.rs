@@ -3,11 +3,11 @@
 //! Protobuf bytes do not name their type, so every input is tried as every message.
 
 use prost::Message;
-use tidewater_protocol::{Batch, BatchDigest, Currency, Position, codec};
+use tidewater_protocol::{Batch, BatchDigest, Currency, Digest, Position, codec};
 use tidewater_rpc::{
     Answer, BalanceQuery, BlockPage, BookEntriesQuery, BookPage, BookQuery, LogQuery, LogRecord,
     Lookup, NodeStatus, Reason, RecordsQuery, Replies, SettingsQuery, StatementPage,
-    StatementQuery, proto,
+    StatementQuery, SurveyAnswer, SurveyQuery, Surveyed, proto,
 };
 use tidewater_testkit::START;
 
@@ -56,6 +56,11 @@ pub fn examples() -> Vec<Vec<u8>> {
         .encode_to_vec(),
         codec::encode(super::orders::genesis_ledger().governance()).encode_to_vec(),
         status.encode_to_vec(),
+        proto::GetSurveyRequest::from((
+            Surveyed::Wallets(vec![(wallet, None)]),
+            SurveyQuery::default(),
+        ))
+        .encode_to_vec(),
     ]
 }
 
@@ -76,6 +81,8 @@ pub fn run(input: &[u8]) -> bool {
         | converts::<proto::GetBookEntriesRequest, BookEntriesQuery>(input)
         | converts::<proto::GetBookEntriesResponse, BookPage>(input)
         | converts::<proto::GetRecordsRequest, RecordsQuery>(input)
+        | converts::<proto::GetSurveyRequest, (Surveyed, SurveyQuery)>(input)
+        | converts::<proto::GetSurveyResponse, (Digest, SurveyAnswer)>(input)
         | converts::<proto::Policy, tidewater_protocol::Policy>(input)
         | converts::<proto::GetStatementRequest, StatementQuery>(input)
         | converts::<proto::GetBlocksResponse, BlockPage>(input)

@@ -1,0 +1,121 @@
+//! Reading many wallets in one call.
+//!
+//! To check a thousand passes takes far longer than the read, and they are most of the request. So a
+//! list is checked once, and kept under a random name. Its keys and its expiry are judged at each call.
+
+use std::sync::Arc;
+
+use lru::LruCache;
+use parking_lot::Mutex;
+use tidewater_protocol::{BoundPass, Digest, Scope, Signatory, Timestamp, WalletId};
+use tidewater_rpc::{MAX_SURVEYED_WALLETS, SurveyAnswer, SurveyQuery, Surveyed};
+
+use super::{OWN_RECORDS_PER_READ, RECORDS_PER_READ, Service};
+use crate::error::CallError;
+use crate::permission::{Denial, Subject, check_audience, check_expiry};
+
+/// The lists that are kept take about 25 MB.
+const MAX_KEPT_WALLETS: usize = 1 << 18;
+
+/// The lists that were used last, and their weight.
+pub(crate) struct Lists(Mutex<(LruCache<Digest, List>, usize)>);
+
+#[derive(Clone)]
+struct List {
+    wallets: Arc<[WalletId]>,
+    /// The key that has signed each one's pass and the first expiry, if all have passes.
+    signers: Option<(Arc<[Signatory]>, Timestamp)>,
+}
+
+impl List {
+    /// In wallets. The list itself counts as two.
+    fn weight(&self) -> usize {
+        self.wallets.len() + 2
+    }
+}
+
+impl Default for Lists {
+    fn default() -> Self {
+        Self((LruCache::unbounded(), 0).into())
+    }
+}
+
+impl Lists {
+    fn keep(&self, list: List) -> Digest {
+        let (name, (lists, weight)) = (Digest(rand::random()), &mut *self.0.lock());
+        *weight += list.weight();
+        lists.put(name, list);
+        while *weight > MAX_KEPT_WALLETS {
+            *weight -= lists.pop_lru().expect("the weight is theirs").1.weight();
+        }
+        name
+    }
+}
+
+impl Service {
+    /// With the name of the list.
+    pub async fn survey(
+        &self,
+        surveyed: Surveyed,
+        query: SurveyQuery,
+    ) -> Result<(Digest, SurveyAnswer), CallError> {
+        let (name, list) = match surveyed {
+            Surveyed::Wallets(wallets) => (None, self.check_list(wallets).await?),
+            Surveyed::List(name) => {
+                let list = self.lists.0.lock().0.get(&name).cloned();
+                let unknown =
+                    || CallError::Malformed("this list is not kept; give its wallets".into());
+                (Some(name), list.ok_or_else(unknown)?)
+            }
+        };
+        let given = if query.summaries { list.wallets.len() } else { 0 };
+        self.call.pay_for_page(1 + given / OWN_RECORDS_PER_READ).await?;
+        self.permit_all(&list).await?;
+        let answer = self.backend.survey(&self.caller, list.wallets.clone(), query).await?;
+        self.permit_all(&list).await?;
+        Ok((name.unwrap_or_else(|| self.lists.keep(list)), answer))
+    }
+
+    async fn check_list(
+        &self,
+        listed: Vec<(WalletId, Option<BoundPass>)>,
+    ) -> Result<List, CallError> {
+        if listed.len() > MAX_SURVEYED_WALLETS {
+            return Err(CallError::Malformed(format!(
+                "give at most {MAX_SURVEYED_WALLETS} wallets"
+            )));
+        }
+        let _listed = self.call.hold(size_of_val(&listed[..]))?;
+        self.call.pay_for_page(1 + listed.len() / RECORDS_PER_READ).await?;
+        let wallets = listed.iter().map(|it| it.0).collect();
+        let passes: Option<Vec<_>> =
+            listed.iter().map(|&(wallet, pass)| Some((wallet, pass?))).collect();
+        let Some(passes) = passes else { return Ok(List { wallets, signers: None }) };
+        let (audience, network) = (passes[0].1.audience, self.backend.committee().network());
+        check_audience(audience, &*self.backend)?;
+        let expiry = passes.iter().map(|it| it.1.pass.expiry()).min().unwrap_or_default();
+        let signer = move |(wallet, bound): (_, BoundPass)| {
+            let is_for_it =
+                (bound.pass.scope(), bound.audience) == (Scope::Wallet(wallet), audience);
+            Some(Signatory { wallet, key: bound.signer(network).filter(|_| is_for_it)? })
+        };
+        let signers: Option<_> =
+            self.caller.read(move || passes.into_iter().map(signer).collect()).await?;
+        Ok(List { wallets, signers: Some((signers.ok_or(Denial::Invalid)?, expiry)) })
+    }
+
+    async fn permit_all(&self, List { wallets, signers }: &List) -> Result<(), CallError> {
+        if wallets.iter().all(|&it| self.caller.reads(it)) {
+            return Ok(());
+        }
+        match (self.permit(Subject::Log).await, signers) {
+            (Err(CallError::Forbidden(_)), Some((signers, expiry))) => {
+                check_expiry(*expiry, &*self.backend)?;
+                let are_present =
+                    self.backend.are_present_keys(&self.caller, signers.clone()).await?;
+                are_present.then_some(()).ok_or(Denial::WrongKey.into())
+            }
+            (verdict, _) => verdict,
+        }
+    }
+}

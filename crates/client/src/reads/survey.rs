@@ -1,0 +1,161 @@
+//! The books and accounts of many wallets at one height, for about the price of one confirmed read.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use tidewater_protocol::{
+    BookStatus, Digest, Height, PublicKey, SurveyStatus, Timestamp, WalletId, WalletSummary,
+};
+use tidewater_rpc::{MAX_SURVEYED_WALLETS, SurveyAnswer, SurveyQuery, Surveyed};
+
+use super::accounts::{check_age, confirm};
+use super::hedged::HedgedRead;
+use crate::connection::with_retries;
+use crate::error::expect;
+use crate::roster::Roster;
+use crate::{Client, ReadError, Validator};
+
+/// Reads the same wallets again and again. The client needs each one's key or pass, or a member's pass.
+pub struct Survey {
+    client: Client,
+    parts: Vec<Part>,
+}
+
+/// As many as one call takes.
+struct Part {
+    wallets: Vec<WalletId>,
+    /// The name under which each member has kept them.
+    lists: Mutex<HashMap<PublicKey, Digest>>,
+    /// The last that were confirmed, with their digest.
+    known: Mutex<(Digest, Arc<[WalletSummary]>)>,
+}
+
+/// What f+1 validators have signed of them.
+pub struct Findings {
+    /// When it was asked for. It shows every transfer for which anybody held a receipt then.
+    pub(crate) began: Instant,
+    /// When the epoch of its signers began.
+    pub(crate) epoch: Timestamp,
+    /// That of one part. They differ only in their digests.
+    pub(crate) status: SurveyStatus,
+    parts: Vec<Arc<[WalletSummary]>>,
+}
+
+impl Findings {
+    /// In the order in which the wallets were given.
+    pub fn summaries(&self) -> impl Iterator<Item = &WalletSummary> {
+        self.parts.iter().flat_map(|it| it.iter())
+    }
+
+    pub(crate) fn book(&self, summary: &WalletSummary) -> BookStatus {
+        let (&WalletSummary { wallet, head, entry_count, .. }, at) = (summary, self.status);
+        BookStatus { wallet, head, count: entry_count, height: at.height, timestamp: at.timestamp }
+    }
+}
+
+impl Client {
+    /// A survey of these wallets. It asks nothing yet.
+    pub fn survey(&self, wallets: &[WalletId]) -> Survey {
+        let part = |it: &[_]| Part {
+            wallets: it.into(),
+            lists: Mutex::default(),
+            known: Mutex::default(),
+        };
+        Survey {
+            client: self.clone(),
+            parts: wallets.chunks(MAX_SURVEYED_WALLETS).map(part).collect(),
+        }
+    }
+}
+
+impl Survey {
+    /// As recent as a confirmed balance. It fails if there are no wallets.
+    pub async fn read(&self) -> Result<Findings, ReadError> {
+        let (client, began) = (&self.client, Instant::now());
+        let read = |roster: Arc<Roster>| async move {
+            let height = client.present_height(&roster, client.any_currency()?).await?;
+            let parts =
+                try_join_all(self.parts.iter().map(|it| it.confirm(&roster, height))).await?;
+            let (statuses, parts): (Vec<_>, _) = parts.into_iter().unzip();
+            let status = *statuses.first().ok_or(ReadError::Unconfirmed)?;
+            // A loss may have given that height to another block meanwhile.
+            expect(
+                statuses.iter().all(|it| it.timestamp == status.timestamp),
+                "the log has changed",
+            )?;
+            Ok(Findings { began, epoch: roster.committee.root_timestamp(), status, parts })
+        };
+        let findings = client.in_newest_epoch(read).await?;
+        check_age(findings.status.timestamp).map(|()| findings)
+    }
+
+    /// Whether one validator says that anything has changed since the last reading. That costs no signature.
+    pub(super) async fn has_news(&self) -> Result<bool, ReadError> {
+        let roster = self.client.directory().roster();
+        for part in &self.parts {
+            let ask = |validator| part.ask(validator, SurveyQuery::default());
+            let digest = HedgedRead::new(&roster.validators, ask).next(1).await?.status.digest;
+            if digest != part.known.lock().0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Part {
+    async fn confirm(
+        &self,
+        roster: &Roster,
+        height: Height,
+    ) -> Result<(SurveyStatus, Arc<[WalletSummary]>), ReadError> {
+        let query = SurveyQuery { height: Some(height), ..SurveyQuery::default() };
+        let proof = confirm(roster, |validator| async move {
+            self.ask(validator, SurveyQuery { signed: true, ..query })
+                .await
+                .map(|it| (it.status, it.share))
+        });
+        let status = proof.await?.statement;
+        if let (digest, summaries) = &*self.known.lock()
+            && *digest == status.digest
+        {
+            return Ok((status, summaries.clone()));
+        }
+        let mut read = HedgedRead::new(&roster.validators, |validator| async move {
+            let answer = self.ask(validator, SurveyQuery { summaries: true, ..query }).await?;
+            expect(answer.status == status, "the summaries are not the signed ones")
+                .map(|()| answer.summaries)
+        });
+        let summaries = Arc::<[_]>::from(read.next(1).await?);
+        // Honest validators would sign another list too, if a name for it came from somebody else.
+        let are_as_asked = summaries.iter().map(|it| &it.wallet).eq(&self.wallets);
+        expect(are_as_asked, "they are other wallets")
+            .inspect_err(|_| self.lists.lock().clear())?;
+        *self.known.lock() = (status.digest, summaries.clone());
+        Ok((status, summaries))
+    }
+
+    async fn ask(
+        &self,
+        validator: &Validator,
+        query: SurveyQuery,
+    ) -> Result<SurveyAnswer, ReadError> {
+        let list = self.lists.lock().get(&validator.member).copied();
+        if let Some(list) = list {
+            match with_retries(|| validator.survey(Surveyed::List(list), query)).await {
+                // It has forgotten the list, or a pass has been renewed since.
+                Err(error) if error.is_refused_outright() => {}
+                answer => return answer.map(|it| it.1),
+            }
+        }
+        let wallets = Surveyed::Wallets(
+            self.wallets.iter().map(|&it| (it, validator.pass_for(it))).collect(),
+        );
+        let (list, answer) = with_retries(|| validator.survey(wallets.clone(), query)).await?;
+        self.lists.lock().insert(validator.member, list);
+        Ok(answer)
+    }
+}
