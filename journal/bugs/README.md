@@ -479,7 +479,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [known-22: a quorum with old disks gives no receipts until it has caught up](known-22-a-quorum-with-old-disks.md)
 - [known-23: a start waited for its archive, although peers could help](known-23-a-start-waits-for-its-archive.md)
 - [known-24: archives that ended between a handover and its seal could not rebuild](known-24-archives-end-before-the-seal.md)
-- [known-25: a join that is slower than the network does not end (open)](known-25-a-join-that-is-too-slow.md)
+- [known-25: a join that is slower than the network does not end](known-25-a-join-that-is-too-slow.md)
 - [known-26, in part: a look-up in the console silenced `/ready`](known-26-a-look-up-silences-ready.md)
 - [known-26: four gaps in receipts that nobody has traced](known-26-untraced-gaps.md)
 - [known-27: retired keys deceive a client, or stop it](known-27-retired-keys.md)

@@ -1,16 +1,28 @@
-# known-25: a join that is slower than the network does not end (open)
+# known-25: a join that is slower than the network does not end
 
 **Found** in [runs on overloaded cores](../rolling-checkpoints.md), where a join stood still for two minutes.
 
-**Cause.** Peers keep their checkpoints only briefly, and nothing for a joiner. Files that it is too slow to fetch have gone when it asks.
+**Cause.** A plain transfer adds under 200 bytes to the checkpoints, and about 500 to the log. So a member that can take the log can overtake the checkpoints, whatever their size. Two things kept it from that:
 
-**Now it says so.** If what it lacks has reached no new low for 60 s, it logs an error, and `/ready` answers `too slow:`. It goes on trying, and ends once the load falls.
+- It took the log as well. It read, checked and stored every push, and fetched and executed old batches, although the join would make all that needless. State got what was left, at a lower priority.
+- Peers kept a checkpoint for 10 s, and the joiner for 5 s. If one round of answers took longer, no checkpoint was ever complete, at any rate.
 
-**Why peers do not keep a checkpoint for it.** The download would end, but the validator would be no nearer. A transfer adds under 200 bytes to the checkpoints, and more than that to the log.
-So one that cannot fetch state as fast as it changes cannot fetch the log either, and would only join again. A liar could also make every peer keep a second copy of the state. We reasoned this, and did not build it.
+**Fix (E14).** While newer checkpoints keep replacing its target, a joiner reads no pushes and fetches no batches. And while anybody fetches state, peers keep a minute of checkpoints. That is 1.3 GB at 150,000 a second, at any size of state.
+
+The first rule must not halt a network that needs this member. So it holds only while a quorum of the others votes, and for 4 s from each new checkpoint: if the network stops, so do the checkpoints.
+It also needs a sound part of state to arrive, so a join that nobody supplies does not hold up the ordinary catch-up.
+
+| option | verdict |
+|---|---|
+| Peers lend one whole checkpoint for as long as the joiner needs | Not built. The download would always end. But it differs from the chosen design only for a member that takes state more slowly than it changes, and that member then loses against the log, which grows faster still. A liar could also make every peer keep a second copy of the state. |
+| Authors stop pushing to a joiner | Not built. It needs a message, and older peers would go on. Not reading the lane has the same effect. |
+| Keep a minute of checkpoints always | Not built. Every member would pay that room all the time. |
+
+**What is left** is a machine or a link that is too slow for the log. If what it lacks has reached no new low for 60 s, it logs an error, and `/ready` answers `too slow:`. It goes on trying.
 
 **The upgrade** from an earlier format was listed here too. It always ends, since each run converts only what is there, and the old validators halt at the handover.
 The fault was another: `--declare-ready` declared after one run, however much had been added meanwhile, and payments then waited for that rest. It now repeats until a run takes under a minute, or is no shorter than the one before. If such a run takes over ten minutes, it refuses.
 
-**Tests.** `e14_a_join_ends_although_its_peer_is_three_times_as_fast` stays marked. `e14_a_join_that_comes_no_closer_says_so_and_ends_once_its_peer_slows_down` is new.
-`a_member_declares_only_once_its_conversion_has_caught_up` tests that rule with made-up times.
+**Tests.** `e14_a_join_ends_although_its_peer_is_three_times_as_fast` failed before. Also `e14_a_peer_keeps_checkpoints_for_a_minute_while_state_is_fetched_and_never_longer`,
+`e14_a_validator_that_stands_aside_takes_no_batch_until_that_ends` and `e14_a_join_that_comes_no_closer_says_so_and_ends_once_its_peer_slows_down`.
+`a_member_declares_only_once_its_conversion_has_caught_up` tests the upgrade's rule with made-up times.

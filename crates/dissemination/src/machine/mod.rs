@@ -101,6 +101,7 @@ pub struct Dissemination {
     server: Server,
     presence: Presence,
     has_accepted_loss: bool,
+    aside_until: Uptime,
     next_wake: Uptime,
 }
 
@@ -154,6 +155,7 @@ impl Dissemination {
             server: Server::new(&limits),
             presence: Presence::new(&limits, committee.quorum()),
             has_accepted_loss: restored.has_accepted_loss,
+            aside_until: Uptime(0),
             next_wake: now.uptime + limits.period(),
             committee,
             limits,
@@ -417,7 +419,8 @@ impl Dissemination {
         self.start_checks(step);
         self.start_late_checks(step);
         self.collector.start_job(step, &self.committee);
-        self.fetcher.advance(step, &self.presence, self.writes.has_room());
+        let may_ask = self.writes.has_room() && self.aside_until <= step.now;
+        self.fetcher.advance(step, &self.presence, may_ask);
         self.server.advance(step);
         self.note_queueing(step.now);
         self.next_wake = self.earliest_timer(now);

@@ -1,6 +1,6 @@
 //! Fetching and serving, as the rest of the machine sees them (D12 to D14).
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Now, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Now, Uptime, ValidatorIndex};
 
 use super::Dissemination;
 use crate::action::Step;
@@ -28,6 +28,11 @@ impl Dissemination {
             let holders = this.committee.members().collect();
             this.want(step, digest, || Ordered { header: *header, holders }, urgency);
         });
+    }
+
+    /// Takes no push and fetches nothing until then, because the validator needs its link for a join.
+    pub fn stand_aside(&mut self, until: Uptime) {
+        self.aside_until = until;
     }
 
     /// Ends the search for committed batches that the disk turns out to have.

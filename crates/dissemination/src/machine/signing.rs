@@ -87,6 +87,9 @@ impl Dissemination {
         if self.limits.author_of(&header) != Some(from) {
             return;
         }
+        if step.now < self.aside_until {
+            return self.mute(step, from, self.aside_until.since(step.now));
+        }
         self.fetcher.pushed(step.now, from, header.not_before);
         self.restrain(step, &header);
         if self.holdings.get(&digest).is_some() {

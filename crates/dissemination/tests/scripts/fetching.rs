@@ -42,6 +42,20 @@ fn d12_a_proposed_batch_is_fetched_after_a_grace() {
 }
 
 #[test]
+fn e14_a_validator_that_stands_aside_takes_no_batch_until_that_ends() {
+    let mut cluster = Cluster::new(4);
+    let batch = certify_among(&mut cluster, 0..3, 1).remove(0);
+    cluster.input(3, |machine, now, _| machine.stand_aside(now.uptime + ms(4_000)));
+    cluster.commit();
+    let pushed = cluster.batch(1, 1);
+    cluster.deliver(1, 3, Message::Push(pushed));
+    cluster.wait(ms(3_900));
+    assert!(cluster.nodes[3].stored.is_empty() && cluster.nodes[3].muted == [1]);
+    cluster.wait(ms(200));
+    assert!(cluster.nodes[3].stored.contains_key(&batch.digest()));
+}
+
+#[test]
 fn d12_the_grace_is_longer_while_its_authors_older_batches_are_arriving() {
     let mut cluster = Cluster::new(4);
     let mut backlog = Vec::new();

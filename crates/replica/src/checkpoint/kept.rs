@@ -15,8 +15,10 @@ use crate::repair::{reads_back, way_to_remake};
 use crate::shared::{Shared, unless_fatal};
 
 /// While there is room, a checkpoint stays for this long in block time. A joiner needs a few seconds
-/// to hear of one, and to fetch what it adds.
+/// to hear of one, and to ask for it.
 const KEPT_FOR: Duration = Duration::from_secs(10);
+/// The same while a peer is fetching state. That costs a minute's writes, however large the state is.
+const LENT_FOR: Duration = Duration::from_secs(60);
 
 /// For use on any thread.
 pub(crate) struct Checkpoints {
@@ -35,6 +37,8 @@ struct State {
     /// The files of all of those, and how often each is named. A cutter that catches up saves
     /// hundreds of checkpoints in a row, so no change may go through them all.
     named: BTreeMap<FileId, usize>,
+    /// Until which block time a peer counts as fetching state.
+    lends_until: Timestamp,
 }
 
 impl State {
@@ -94,6 +98,13 @@ impl Checkpoints {
         self.state.lock().saved.values().rev().map(|&(offer, _)| offer).collect()
     }
 
+    /// Notes that a peer has asked for a checkpoint, or for a part of one.
+    pub fn lend(&self) {
+        let mut state = self.state.lock();
+        let newest = state.saved.last_key_value().map(|(_, (offer, _))| offer.timestamp);
+        state.lends_until = newest.unwrap_or_default() + LENT_FOR;
+    }
+
     /// Whether a saved checkpoint or a target has this file.
     pub fn name(&self, file: FileId) -> bool {
         self.state.lock().named.contains_key(&file)
@@ -140,7 +151,7 @@ impl Checkpoints {
     pub fn set_target(&self, target: Option<Arc<Checkpoint>>) {
         let (_changing, mut state) = (self.changing.lock(), self.state.lock());
         let stays = |old: &Checkpoint, new: &Checkpoint| {
-            old.height() < new.height() && time_of(new) < time_of(old) + KEPT_FOR / 2
+            old.height() < new.height() && time_of(new) < time_of(old) + LENT_FOR / 2
         };
         for old in std::mem::take(&mut state.targets) {
             match target.as_ref().is_some_and(|new| stays(&old, new)) {
@@ -231,7 +242,9 @@ impl Shared {
     ) -> Result<Option<Height>, Error> {
         let own = self.checkpoints.up_to(self.executed_height());
         let [newest, before, ..] = &own[..] else { return Ok(None) };
-        let is_recent = |it: &&Arc<_>| !is_short && time_of(newest) < time_of(it) + KEPT_FOR;
+        let is_lent = time_of(newest) < self.checkpoints.state.lock().lends_until;
+        let kept_for = if is_lent { LENT_FOR } else { KEPT_FOR };
+        let is_recent = |it: &&Arc<_>| !is_short && time_of(newest) < time_of(it) + kept_for;
         let mut first = own[2..].iter().take_while(is_recent).last().unwrap_or(before).height();
         if is_full && self.checkpoint_reads_back(newest)? {
             first = newest.height();

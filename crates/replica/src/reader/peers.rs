@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewater_history::{Excerpt, Part};
+use tidewater_history::{Excerpt, FileKind, Part};
 use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex, codec};
 use tidewater_storage::{Error, Store};
 use tidewater_validator::{Assignment, HistoryReply, HistoryRequest, Loaded, OwnLog, Read};
@@ -146,6 +146,9 @@ impl Reader {
     fn part(&self, part: Part) -> Option<Excerpt> {
         let Shared { history, checkpoints, doubts, .. } = &*self.shared;
         let (file, range) = (part.file, part.range());
+        if file.kind == FileKind::State {
+            checkpoints.lend();
+        }
         let exists = !range.is_empty() && range.end <= file.size_bytes;
         let read = || history.excerpt(file, range).ok();
         let excerpt = (u64::from(part.size_bytes) <= Part::MAX_BYTES).then(read)?;
@@ -191,6 +194,7 @@ impl Reader {
         Some(match request {
             HistoryRequest::Offers => HistoryReply::Offers(checkpoints.offers()),
             HistoryRequest::Description(height) => {
+                checkpoints.lend();
                 HistoryReply::Description(checkpoints.at(height)?.description.clone().into())
             }
         })

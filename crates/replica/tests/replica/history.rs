@@ -57,7 +57,12 @@ impl History {
 
     /// Each block has 100 kB of transfers, so that the archive keeps several checkpoints.
     pub fn heavy() -> Self {
-        let mut history = Self { blocks: Vec::new(), logged: Vec::new(), ..Self::new() };
+        Self::new().made_heavy()
+    }
+
+    /// Its blocks are then 5 s apart.
+    pub fn made_heavy(self) -> Self {
+        let mut history = Self { blocks: Vec::new(), logged: Vec::new(), ..self };
         let (network, mut parent) = (&history.network, history.network.committee.root());
         for number in 1..=BLOCKS {
             let (now, memo) = (START + Duration::from_secs(number * 5), vec![0; 4_096]);

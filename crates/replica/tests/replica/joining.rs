@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_protocol::{Height, Position};
 use tidewater_replica::ReadError;
 use tidewater_storage::Disk;
+use tidewater_testkit::TestNetwork;
 use tidewater_validator::{Description, HistoryReply, HistoryRequest, Missing, Write};
 
 use crate::history::{BLOCKS, History};
@@ -190,9 +191,27 @@ fn e14_a_join_ends_although_its_peer_is_three_times_as_fast() {
         })
     };
     assert!(joins(0), "so many rounds are enough while the peer stands still");
-    tidewater_testkit::expect_failure("known-25", "the join has not ended", || {
-        assert!(joins(21), "the join has not ended");
-    });
+    assert!(joins(21), "the join has not ended");
+}
+
+/// A liar can ask without end, and must not make a peer keep a second copy of the state.
+#[test]
+fn e14_a_peer_keeps_checkpoints_for_a_minute_while_state_is_fetched_and_never_longer() {
+    let history = History::of(TestNetwork::with_cuts(4, 200)).made_heavy();
+    let mut peer = Rig::at(&history, 30);
+    let kept_s = |peer: &Rig| {
+        let heights = peer.store.checkpoints().unwrap();
+        let time = |height: Option<&Height>| history.block(*height.unwrap()).timestamp();
+        time(heights.last()).since(time(heights.first())).as_secs()
+    };
+    let usual_s = kept_s(&peer);
+    for height in 31..=80 {
+        checkpoint_of(&peer);
+        peer.run_to(height);
+    }
+    assert!((usual_s + 1..60).contains(&kept_s(&peer)), "{} s, not {usual_s}", kept_s(&peer));
+    peer.run_to(BLOCKS);
+    assert!(kept_s(&peer) <= usual_s);
 }
 
 #[test]

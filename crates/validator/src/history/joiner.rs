@@ -1,7 +1,8 @@
 //! Deciding to join from a checkpoint, and from which (E14).
 //!
 //! The target is always the newest that f+1 peers vouch for. Checkpoints share most of their files,
-//! so moving on wastes little, and peers need keep nothing for us.
+//! so moving on wastes little. The log grows faster than they change, so a member that can keep up at
+//! all can overtake them, provided that it does not take the log at the same time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,6 +49,8 @@ pub(crate) struct Joiner {
     next_poll: Uptime,
     /// What the replica is fetching.
     target: Option<Offer>,
+    /// Until when the last move to a newer target shows that state is changing.
+    chases_until: Uptime,
     /// The least lag since a join, and when it was reached. It outlasts a handover.
     pub least_lag: Option<(Duration, Uptime)>,
     /// Below this height there is no way but to join, even if only one peer has history.
@@ -79,6 +82,7 @@ impl Joiner {
             asked: SignerSet::default(),
             next_poll: now + POLL_INTERVAL,
             target: None,
+            chases_until: Uptime(0),
             least_lag: None,
             early_end: Height(0),
             sealed: None,
@@ -144,6 +148,11 @@ impl Joiner {
         }
     }
 
+    /// Until when state must have the link and the cores to itself, if a part of it has just come.
+    pub fn chases_until(&self) -> Uptime {
+        self.target.map_or(Uptime(0), |_| self.chases_until)
+    }
+
     fn must_join(&self) -> bool {
         self.executed.height < self.early_end
     }
@@ -169,7 +178,9 @@ impl Joiner {
                 let offer = description.manifest.offer();
                 if self.better().any(|it| it == offer) && description.is_anchored(&self.committee) {
                     self.picker.answered(now, peer);
-                    self.target = Some(offer);
+                    if self.target.replace(offer).is_some() {
+                        self.chases_until = now + STALL;
+                    }
                     actions.push(Action::Write(Write::Join(Some(description))));
                 }
             }

@@ -194,7 +194,11 @@ fn e14_a_join_follows_the_newest_checkpoint_until_catching_up_makes_it_needless(
     (newer.manifest.head.height, newer.manifest.head.block) = (block.height(), block.digest());
     newer.anchor = Some(network.commit(&[block]).into_inner());
     script.peers = [holding(newer.clone()), honest(&network), holding(newer.clone())];
+    assert!(script.joiner.chases_until() < script.now, "a state that stands still needs no haste");
+    script = script.run_for(3);
+    assert!(script.now < script.joiner.chases_until());
     script = script.run_for(5);
+    assert!(script.joiner.chases_until() < script.now, "the others may be waiting for it");
     script.observe(Tip::default(), true);
     assert_eq!(script.written, [Some(description(&network).into()), Some(newer.into()), None]);
 }
