@@ -95,8 +95,11 @@ impl World<'_> {
     }
 }
 
+/// Peers count a folder whose archive has refused a repair, as just after a late mount. `/whole` does not.
 fn is_whole(host: &Host) -> bool {
-    host.awake().is_some_and(|it| it.status().history.is_whole)
+    host.awake().is_some_and(|it| {
+        it.status().history.is_whole && !it.reader.history().standing().is_refused()
+    })
 }
 
 /// As it would for a peer's turn.
