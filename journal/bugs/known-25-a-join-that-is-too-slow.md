@@ -2,12 +2,25 @@
 
 **Found** in [runs on overloaded cores](../rolling-checkpoints.md), where a join stood still for two minutes.
 
-**Cause.** A plain transfer adds under 200 bytes to the checkpoints, and about 500 to the log. So a member that can take the log can overtake the checkpoints, whatever their size. Two things kept it from that:
+**Cause.** A plain transfer adds under 200 bytes to the checkpoints, and about 500 to the log. So a member that can take the log can overtake the checkpoints, whatever their size. Three things kept it from that:
 
 - It took the log as well. It read, checked and stored every push, and fetched and executed old batches, although the join would make all that needless. State got what was left, at a lower priority.
+- On a thin link, fetching collapsed. The 40 parts of its window share the link, so below 27 MiB/s each takes longer than the timeout of 1.5 s. Each was then asked of a second peer, and a third, which made all slower still.
 - Peers kept a checkpoint for 10 s, and the joiner for 5 s. If one round of answers took longer, no checkpoint was ever complete, at any rate.
 
 **Fix (E14).** While newer checkpoints keep replacing its target, a joiner reads no pushes and fetches no batches. And while anybody fetches state, peers keep a minute of checkpoints. That is 1.3 GB at 150,000 a second, at any size of state.
+
+A part now gets twice the time that f+1 peers have lately taken, so liars cannot stretch that. Before any has come, no second copy is asked for while more than f peers are overdue.
+This is the share of the link that brought new parts, among 100, in a model of a link that all answers share equally:
+
+| MiB/s | 5 | 10 | 20 | 40 |
+|---|--:|--:|--:|--:|
+| before | 0.07 | 0.10 | 0.50 | 1.00 |
+| only the longer timeout | 0.07 | 0.90 | 0.97 | 1.00 |
+| only no second copies | 0.07 | 0.23 | 0.63 | 1.00 |
+| both | 0.60 | 0.93 | 0.97 | 1.00 |
+
+At 3 MiB/s it still collapses, to 0.11. We thought of sizing the window by what has just come. But parts that share a link all come at once, and would then widen it.
 
 The first rule must not halt a network that needs this member. So it holds only while a quorum of the others votes, and for 4 s from each new checkpoint: if the network stops, so do the checkpoints.
 It also needs a sound part of state to arrive, so a join that nobody supplies does not hold up the ordinary catch-up.
@@ -18,11 +31,11 @@ It also needs a sound part of state to arrive, so a join that nobody supplies do
 | Authors stop pushing to a joiner | Not built. It needs a message, and older peers would go on. Not reading the lane has the same effect. |
 | Keep a minute of checkpoints always | Not built. Every member would pay that room all the time. |
 
-**What is left** is a machine or a link that is too slow for the log. If what it lacks has reached no new low for 60 s, it logs an error, and `/ready` answers `too slow:`. It goes on trying.
+**What is left** is a machine or a link that is too slow for the log, or a link of under about 40 Mbit/s. If what it lacks has reached no new low for 60 s, it logs an error, and `/ready` answers `too slow:`. It goes on trying.
 
 **The upgrade** from an earlier format was listed here too. It always ends, since each run converts only what is there, and the old validators halt at the handover.
 The fault was another: `--declare-ready` declared after one run, however much had been added meanwhile, and payments then waited for that rest. It now repeats until a run takes under a minute, or is no shorter than the one before. If such a run takes over ten minutes, it refuses.
 
-**Tests.** `e14_a_join_ends_although_its_peer_is_three_times_as_fast` failed before. Also `e14_a_peer_keeps_checkpoints_for_a_minute_while_state_is_fetched_and_never_longer`,
+**Tests.** `e14_a_join_ends_although_its_peer_is_three_times_as_fast` and `e14_a_thin_link_is_not_filled_with_second_copies` failed before. Also `e14_a_peer_keeps_checkpoints_for_a_minute_while_state_is_fetched_and_never_longer`,
 `e14_a_validator_that_stands_aside_takes_no_batch_until_that_ends` and `e14_a_join_that_comes_no_closer_says_so_and_ends_once_its_peer_slows_down`.
 `a_member_declares_only_once_its_conversion_has_caught_up` tests the upgrade's rule with made-up times.

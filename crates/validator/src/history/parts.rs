@@ -12,7 +12,7 @@ use tidewater_protocol::{Committee, PeerPicker, SignerSet, Uptime, ValidatorInde
 use super::{HistoryMessage, lane_count};
 use crate::{Action, Read};
 
-/// After this a part is asked of another peer. It is also the rest when all have said no.
+/// After this a part is asked of another peer, unless our own link is slow. It is also the rest when all have said no.
 const TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A part is forgotten unless it is wanted again within this time. A peer that has failed is not
 /// asked for as long.
@@ -31,8 +31,10 @@ pub(crate) struct PartFetcher {
     lane_count: usize,
     picker: PeerPicker,
     wanted: BTreeMap<Part, Want>,
-    /// What each peer owes, and when that is overdue.
-    owed: BTreeMap<Lane, (Part, Uptime)>,
+    /// What each peer owes, since when, and when that is overdue.
+    owed: BTreeMap<Lane, (Part, Uptime, Uptime)>,
+    /// By peer: how long its last part took, and when that came.
+    took: BTreeMap<ValidatorIndex, (Duration, Uptime)>,
     shunned_until: BTreeMap<ValidatorIndex, Uptime>,
     /// By peer. Of those that are free, the one whose rest ends first is asked.
     rested_at: Vec<Uptime>,
@@ -48,13 +50,13 @@ struct Want {
     until: Uptime,
     ask_at: Uptime,
     /// Each may answer once, however late.
-    asked: SignerSet,
+    asked_at: BTreeMap<ValidatorIndex, Uptime>,
     lacking: SignerSet,
 }
 
 impl PartFetcher {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
-        let (wanted, owed, shunned_until, checking) = Default::default();
+        let (wanted, owed, took, shunned_until, checking) = Default::default();
         Self {
             me,
             most_faulty: committee.one_honest() - 1,
@@ -62,6 +64,7 @@ impl PartFetcher {
             picker: PeerPicker::new(committee.size(), me),
             wanted,
             owed,
+            took,
             shunned_until,
             rested_at: vec![Uptime::default(); committee.size()],
             checking,
@@ -89,20 +92,21 @@ impl PartFetcher {
     ) {
         let lane = (peer, part.lane() % self.lane_count);
         let was_owed = self.owed.get(&lane).is_some_and(|owed| owed.0 == part);
-        if was_owed && let Some((_, due)) = self.owed.remove(&lane) {
+        if was_owed && let Some((_, since, _)) = self.owed.remove(&lane) {
             // Refusals add up, or those who refuse quickly would always be asked first.
             let from =
                 if excerpt.is_some() { now } else { now.max(self.rested_at[peer.as_usize()]) };
-            self.rest(now, peer, from, (now + TIMEOUT).since(due));
+            self.rest(now, peer, from, now.since(since));
         }
         let want = self.wanted.get_mut(&part).filter(|_| !self.checking.contains(&lane));
-        match (want.and_then(|want| want.asked.remove(peer).then_some(want)), excerpt) {
-            (Some(want), Some(excerpt)) => {
+        match (want.and_then(|want| Some((want.asked_at.remove(&peer)?, want))), excerpt) {
+            (Some((asked_at, want)), Some(excerpt)) => {
+                self.took.insert(peer, (now.since(asked_at), now));
                 want.ask_at = want.ask_at.max(now + TIMEOUT);
                 self.checking.insert(lane);
                 actions.push(Action::Read(Read::Delivered { peer, part, excerpt }));
             }
-            (Some(want), None) => {
+            (Some((_, want)), None) => {
                 want.lacking.insert(peer);
                 want.ask_at = now;
                 self.ask(now, actions);
@@ -135,7 +139,7 @@ impl PartFetcher {
     }
 
     pub fn tick(&mut self, now: Uptime, actions: &mut Vec<Action>) {
-        let overdue = Vec::from_iter(self.owed.extract_if(.., |_, (_, due)| *due <= now));
+        let overdue = Vec::from_iter(self.owed.extract_if(.., |_, (.., due)| *due <= now));
         overdue.iter().for_each(|&((peer, _), _)| self.shun(now, peer));
         if !overdue.is_empty() {
             self.ask(now, actions);
@@ -143,7 +147,7 @@ impl PartFetcher {
     }
 
     pub fn next_wake(&self) -> Uptime {
-        self.owed.values().map(|&(_, due)| due).min().unwrap_or(Uptime::NEVER)
+        self.owed.values().map(|&(.., due)| due).min().unwrap_or(Uptime::NEVER)
     }
 
     fn shun(&mut self, now: Uptime, peer: ValidatorIndex) {
@@ -167,11 +171,24 @@ impl PartFetcher {
         next.map_or(Uptime::NEVER, |rest| now + rest * 4 + MEMORY)
     }
 
+    /// How long a part may take, and whether a late one may be asked of another peer. If more peers are
+    /// slow than can lie, and none is quick, it is our own link, and second copies would only fill it.
+    fn patience(&self, now: Uptime) -> (Duration, bool) {
+        let recent = self.took.values().filter(|&&(took, at)| now < at + MEMORY + 2 * took);
+        let mut times = Vec::from_iter(recent.map(|&(took, _)| took));
+        times.sort_unstable();
+        let is_any_quick = times.first().is_some_and(|it| *it < TIMEOUT);
+        let usual = times.into_iter().nth_back(self.most_faulty).unwrap_or_default();
+        (TIMEOUT.max(2 * usual), is_any_quick || self.shunned_until.len() <= self.most_faulty)
+    }
+
     fn ask(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         self.wanted.retain(|_, want| now < want.until);
         self.shunned_until.retain(|_, until| now < *until);
         let (mut full_lanes, longest_fair_rest) = (BTreeSet::new(), self.longest_fair_rest(now));
-        let mut due = self.wanted.iter_mut().filter(|(_, want)| want.ask_at <= now);
+        let (timeout, may_copy) = self.patience(now);
+        let is_due = |want: &Want| want.ask_at <= now && (may_copy || want.asked_at.is_empty());
+        let mut due = self.wanted.iter_mut().filter(|(_, want)| is_due(want));
         while let Some((&part, want)) =
             if self.is_largests_turn { due.next_back() } else { due.next() }
         {
@@ -191,9 +208,9 @@ impl PartFetcher {
             match self.picker.pick(now, is_free) {
                 Some(peer) => {
                     self.is_largests_turn = !self.is_largests_turn;
-                    want.asked.insert(peer);
-                    want.ask_at = now + TIMEOUT;
-                    self.owed.insert((peer, lane), (part, want.ask_at));
+                    want.asked_at.insert(peer, now);
+                    want.ask_at = now + timeout;
+                    self.owed.insert((peer, lane), (part, now, want.ask_at));
                     actions.push(Action::send_to(peer, HistoryMessage::PartWanted(part)));
                 }
                 None if want.lacking.is_empty() => _ = full_lanes.insert(lane),
@@ -338,6 +355,48 @@ mod tests {
             // Among four, a third of the lanes are the liar's own.
             let least = if size == 4 { prompt * 3 / 5 } else { prompt * 3 / 4 };
             assert!(slow.min(slowest) > least, "{slow} and {slowest} of {prompt}");
+        }
+    }
+
+    /// All answers share our link equally, so each takes as long as the whole window.
+    #[test]
+    fn e14_a_thin_link_is_not_filled_with_second_copies() {
+        let useful_share = |size: usize, mib_per_s: f64| {
+            let mut fetcher =
+                PartFetcher::new(&TestNetwork::new(size).committee, ValidatorIndex(0));
+            let (mut window, mut coming, mut actions) = (BTreeSet::new(), Vec::new(), Vec::new());
+            let (mut numbers, mut fetched) = (0.., 0);
+            let part = |number| Part { offset: number << 20, ..part(0) };
+            for step in 0..2_400 {
+                let now = START_UPTIME + Duration::from_millis(50) * step;
+                window.extend(numbers.by_ref().take(40 - window.len()));
+                window.iter().for_each(|&it| fetcher.on_missing(now, part(it), &mut actions));
+                fetcher.tick(now, &mut actions);
+                for action in actions.drain(..) {
+                    if let Action::Send {
+                        to: Recipients::One(peer),
+                        message: Message::History(HistoryMessage::PartWanted(part)),
+                    } = action
+                    {
+                        coming.push((peer, part, 1.0));
+                    }
+                }
+                let share = mib_per_s / 20.0 / coming.len() as f64;
+                coming.iter_mut().for_each(|it| it.2 -= share);
+                for (peer, part, _) in coming.extract_if(.., |it| it.2 <= 0.0) {
+                    fetcher.on_answer(now, peer, (part, Some(Excerpt::default())), &mut actions);
+                    if matches!(actions.last(), Some(Action::Read(_))) {
+                        actions.pop();
+                        fetcher.on_checked(now, peer, (part, true), &mut actions);
+                        fetched += u32::from(window.remove(&(part.offset >> 20)));
+                    }
+                }
+            }
+            f64::from(fetched) / 120.0 / mib_per_s
+        };
+        for size in [4, 16, 100] {
+            let shares = [7.0, 10.0, 20.0].map(|rate| useful_share(size, rate));
+            assert!(shares.iter().all(|it| *it > 0.75), "{shares:?} among {size}");
         }
     }
 
