@@ -8,7 +8,7 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
   Nor did any start in 150 simulated seeds with sudden power losses and full disks find signed results beyond a missing batch, which is what the audit goes by.
 - By reading, a record of a loss that b1e7e849 wrote has no date, so a restored folder does not take its archive up by itself (tally-1). `accept-loss` does.
 - A folder that is restored from before a loss, and starts while its signer is away, can take up a later archive and then be refused by H12. A wipe mends that.
-- The simulator's recovering seeds found two halts in the new take-up, the second after 700 seeds. Run many more: `scripts/simulator-campaign --only recovering`.
+- The simulator's recovering seeds found two halts in the new take-up, the second after 700 seeds. Seeds 5000 to 5599 found none. Run many more: `scripts/simulator-campaign --only recovering`.
 
 ## Books
 

@@ -8,7 +8,7 @@
 - On a thin link, fetching collapsed. The 40 parts of its window share the link, so below 27 MiB/s each takes longer than the timeout of 1.5 s. Each was then asked of a second peer, and a third, which made all slower still.
 - Peers kept a checkpoint for 10 s, and the joiner for 5 s. If one round of answers took longer, no checkpoint was ever complete, at any rate.
 
-**Fix (E14).** While newer checkpoints keep replacing its target, a joiner reads no pushes and fetches no batches. And while anybody fetches state, peers keep a minute of checkpoints. That is 1.3 GB at 150,000 a second, at any size of state.
+**Fix (E14).** From when f+1 peers offer a checkpoint that is `join_lead_s` ahead, a joiner reads no pushes and fetches no batches. And while anybody fetches state, peers keep a minute of checkpoints. That is 1.3 GB at 150,000 a second, at any size of state.
 
 A part now gets twice the time that f+1 peers have lately taken, so liars cannot stretch that. Before any has come, no second copy is asked for while more than f peers are overdue.
 This is the share of the link that brought new parts, among 100, in a model of a link that all answers share equally:
@@ -22,8 +22,10 @@ This is the share of the link that brought new parts, among 100, in a model of a
 
 At 3 MiB/s it still collapses, to 0.11. We thought of sizing the window by what has just come. But parts that share a link all come at once, and would then widen it.
 
-The first rule must not halt a network that needs this member. So it holds only while a quorum of the others votes, and for 4 s from each new checkpoint: if the network stops, so do the checkpoints.
-It also needs a sound part of state to arrive, so a join that nobody supplies does not hold up the ordinary catch-up.
+The first rule must not halt a network that needs this member, so it holds only while a quorum of the others votes. It also ends if no state arrives for 20 s, so that a join which nobody supplies does not prevent the ordinary catch-up.
+
+**Wrong guess.** We first made way only once a part of state had come, and the target had moved. In the simulator, with a link of 6 MB/s and a log of 4, the answers to fetches filled the link. No part came for 30 s, and the join ended only with the load.
+With the rule as it is, it ended 17 s after the start. With a link of one and a half times the log, it now ends at 2,000 and 4,000 transfers a second, and did not without the rule. At 1,000, which is 6 Mbit/s, it still does not.
 
 | option | verdict |
 |---|---|
@@ -36,6 +38,6 @@ It also needs a sound part of state to arrive, so a join that nobody supplies do
 **The upgrade** from an earlier format was listed here too. It always ends, since each run converts only what is there, and the old validators halt at the handover.
 The fault was another: `--declare-ready` declared after one run, however much had been added meanwhile, and payments then waited for that rest. It now repeats until a run takes under a minute, or is no shorter than the one before. If such a run takes over ten minutes, it refuses.
 
-**Tests.** `e14_a_join_ends_although_its_peer_is_three_times_as_fast` and `e14_a_thin_link_is_not_filled_with_second_copies` failed before. Also `e14_a_peer_keeps_checkpoints_for_a_minute_while_state_is_fetched_and_never_longer`,
+**Tests.** `e14_a_join_ends_although_its_peer_is_three_times_as_fast` and `e14_a_thin_link_is_not_filled_with_second_copies` failed before, as did the simulator's `e14_a_member_whose_link_has_little_to_spare_joins_at_the_full_load`. Also `e14_a_peer_keeps_checkpoints_for_a_minute_while_state_is_fetched_and_never_longer`,
 `e14_a_validator_that_stands_aside_takes_no_batch_until_that_ends` and `e14_a_join_that_comes_no_closer_says_so_and_ends_once_its_peer_slows_down`.
 `a_member_declares_only_once_its_conversion_has_caught_up` tests the upgrade's rule with made-up times.

@@ -98,6 +98,8 @@ pub struct Network {
     has_one_uplink: bool,
     /// For each validator, if payload has a limit of its own.
     uplink_bytes_per_us: Option<Vec<f64>>,
+    /// The one receiver whose link has a limit, that limit in bytes a second, and when it is free.
+    thin_link: Option<(ValidatorIndex, u64, u64)>,
     jitter_us: u64,
     /// For each receiver.
     batch_rates: Vec<BatchRate>,
@@ -129,6 +131,7 @@ impl Network {
             bytes_per_us: scenario.hardware.bandwidth_bytes_per_s as f64 * 1e-6,
             has_one_uplink: scenario.has_cores(),
             uplink_bytes_per_us: uplinks(scenario),
+            thin_link: scenario.hardware.thin_link.map(|(receiver, rate)| (receiver, rate, 0)),
             jitter_us: scenario.hardware.jitter_us,
             batch_rates: vec![BatchRate::new(&scenario.parameters); size],
             retransmissions: 0,
@@ -232,6 +235,16 @@ impl Network {
         }
 
         let mut arrival_us = left_at_us + link.one_way_us + random.random_range(0..=self.jitter_us);
+        if let Some((receiver, bytes_per_s, free_at_us)) = &mut self.thin_link
+            && (*receiver == to.validator && lane != Lane::Control)
+        {
+            // What is not read stays with its sender.
+            if lane == Lane::Batches && now < link.muted_until {
+                return Err(Dropped::QueueFull);
+            }
+            arrival_us = arrival_us.max(*free_at_us) + size_bytes as u64 * 1_000_000 / *bytes_per_s;
+            *free_at_us = arrival_us;
+        }
         let mut losses = 0;
         while loss > 0.0 && random.random_bool(loss) {
             self.retransmissions += 1;

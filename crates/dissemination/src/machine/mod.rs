@@ -101,7 +101,7 @@ pub struct Dissemination {
     server: Server,
     presence: Presence,
     has_accepted_loss: bool,
-    aside_until: Uptime,
+    stands_aside: bool,
     next_wake: Uptime,
 }
 
@@ -155,7 +155,7 @@ impl Dissemination {
             server: Server::new(&limits),
             presence: Presence::new(&limits, committee.quorum()),
             has_accepted_loss: restored.has_accepted_loss,
-            aside_until: Uptime(0),
+            stands_aside: false,
             next_wake: now.uptime + limits.period(),
             committee,
             limits,
@@ -419,7 +419,7 @@ impl Dissemination {
         self.start_checks(step);
         self.start_late_checks(step);
         self.collector.start_job(step, &self.committee);
-        let may_ask = self.writes.has_room() && self.aside_until <= step.now;
+        let may_ask = self.writes.has_room() && !self.stands_aside;
         self.fetcher.advance(step, &self.presence, may_ask);
         self.server.advance(step);
         self.note_queueing(step.now);

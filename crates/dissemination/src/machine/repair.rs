@@ -1,6 +1,6 @@
 //! Fetching and serving, as the rest of the machine sees them (D12 to D14).
 
-use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Now, Uptime, ValidatorIndex};
+use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Now, ValidatorIndex};
 
 use super::Dissemination;
 use crate::action::Step;
@@ -30,9 +30,9 @@ impl Dissemination {
         });
     }
 
-    /// Takes no push and fetches nothing until then, because the validator needs its link for a join.
-    pub fn stand_aside(&mut self, until: Uptime) {
-        self.aside_until = until;
+    /// Says whether to take no push and fetch nothing, because the validator needs its link for a join.
+    pub fn stand_aside(&mut self, stands_aside: bool) {
+        self.stands_aside = stands_aside;
     }
 
     /// Ends the search for committed batches that the disk turns out to have.

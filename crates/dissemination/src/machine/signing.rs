@@ -87,8 +87,8 @@ impl Dissemination {
         if self.limits.author_of(&header) != Some(from) {
             return;
         }
-        if step.now < self.aside_until {
-            return self.mute(step, from, self.aside_until.since(step.now));
+        if self.stands_aside {
+            return self.mute(step, from, step.limits.horizon);
         }
         self.fetcher.pushed(step.now, from, header.not_before);
         self.restrain(step, &header);

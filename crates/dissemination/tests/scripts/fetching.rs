@@ -45,12 +45,13 @@ fn d12_a_proposed_batch_is_fetched_after_a_grace() {
 fn e14_a_validator_that_stands_aside_takes_no_batch_until_that_ends() {
     let mut cluster = Cluster::new(4);
     let batch = certify_among(&mut cluster, 0..3, 1).remove(0);
-    cluster.input(3, |machine, now, _| machine.stand_aside(now.uptime + ms(4_000)));
+    cluster.input(3, |machine, _, _| machine.stand_aside(true));
     cluster.commit();
     let pushed = cluster.batch(1, 1);
     cluster.deliver(1, 3, Message::Push(pushed));
     cluster.wait(ms(3_900));
     assert!(cluster.nodes[3].stored.is_empty() && cluster.nodes[3].muted == [1]);
+    cluster.input(3, |machine, _, _| machine.stand_aside(false));
     cluster.wait(ms(200));
     assert!(cluster.nodes[3].stored.contains_key(&batch.digest()));
 }

@@ -49,8 +49,8 @@ pub(crate) struct Joiner {
     next_poll: Uptime,
     /// What the replica is fetching.
     target: Option<Offer>,
-    /// Until when the last move to a newer target shows that state is changing.
-    chases_until: Uptime,
+    /// When a join came in sight that leads far, or state last arrived for it.
+    supplied_at: Option<Uptime>,
     /// The least lag since a join, and when it was reached. It outlasts a handover.
     pub least_lag: Option<(Duration, Uptime)>,
     /// Below this height there is no way but to join, even if only one peer has history.
@@ -82,7 +82,7 @@ impl Joiner {
             asked: SignerSet::default(),
             next_poll: now + POLL_INTERVAL,
             target: None,
-            chases_until: Uptime(0),
+            supplied_at: None,
             least_lag: None,
             early_end: Height(0),
             sealed: None,
@@ -108,6 +108,7 @@ impl Joiner {
         if has_moved {
             (self.stalled_since, self.is_stalled) = (None, false);
         }
+        self.supplied_at.take_if(|_| is_caught_up);
         (self.executed, self.is_caught_up) = (executed, is_caught_up);
     }
 
@@ -148,9 +149,13 @@ impl Joiner {
         }
     }
 
-    /// Until when state must have the link and the cores to itself, if a part of it has just come.
-    pub fn chases_until(&self) -> Uptime {
-        self.target.map_or(Uptime(0), |_| self.chases_until)
+    pub fn on_state_arrived(&mut self, now: Uptime) {
+        self.supplied_at = self.supplied_at.and(Some(now));
+    }
+
+    /// Whether state should have the link to itself. A join that nobody supplies must not keep it.
+    pub fn needs_the_link(&self, now: Uptime) -> bool {
+        self.supplied_at.is_some_and(|at| now < at + PATIENCE)
     }
 
     fn must_join(&self) -> bool {
@@ -170,6 +175,8 @@ impl Joiner {
                 offers.truncate(OFFERS_PER_PEER);
                 offers.shrink_to_fit();
                 self.offers.insert(peer, offers);
+                let leads = self.ahead().any(|it| self.leads(&it));
+                self.supplied_at = self.supplied_at.or(Some(now)).filter(|_| leads);
                 if self.vouched().last() > newest_before {
                     self.ask_for_description(now, actions);
                 }
@@ -178,9 +185,7 @@ impl Joiner {
                 let offer = description.manifest.offer();
                 if self.better().any(|it| it == offer) && description.is_anchored(&self.committee) {
                     self.picker.answered(now, peer);
-                    if self.target.replace(offer).is_some() {
-                        self.chases_until = now + STALL;
-                    }
+                    self.target = Some(offer);
                     actions.push(Action::Write(Write::Join(Some(description))));
                 }
             }
@@ -196,8 +201,11 @@ impl Joiner {
 
     /// The checkpoints that f+1 peers vouch for and that are worth joining from, oldest first.
     fn vouched(&self) -> impl Iterator<Item = Offer> {
-        let leads = |offer: &Offer| offer.timestamp >= self.executed.timestamp + self.lead;
-        self.ahead().filter(move |it| self.is_stalled || leads(it))
+        self.ahead().filter(|it| self.is_stalled || self.leads(it))
+    }
+
+    fn leads(&self, offer: &Offer) -> bool {
+        offer.timestamp >= self.executed.timestamp + self.lead
     }
 
     fn ahead(&self) -> impl Iterator<Item = Offer> {

@@ -194,11 +194,7 @@ fn e14_a_join_follows_the_newest_checkpoint_until_catching_up_makes_it_needless(
     (newer.manifest.head.height, newer.manifest.head.block) = (block.height(), block.digest());
     newer.anchor = Some(network.commit(&[block]).into_inner());
     script.peers = [holding(newer.clone()), honest(&network), holding(newer.clone())];
-    assert!(script.joiner.chases_until() < script.now, "a state that stands still needs no haste");
-    script = script.run_for(3);
-    assert!(script.now < script.joiner.chases_until());
     script = script.run_for(5);
-    assert!(script.joiner.chases_until() < script.now, "the others may be waiting for it");
     script.observe(Tip::default(), true);
     assert_eq!(script.written, [Some(description(&network).into()), Some(newer.into()), None]);
 }
@@ -210,5 +206,21 @@ fn e14_a_validator_that_stands_still_below_a_checkpoint_joins_whatever_its_lead(
     script.observe(Tip { timestamp: START - LEAD / 4, ..Tip::default() }, false);
     let script = script.run_for(4);
     assert!(script.written.is_empty(), "catching up gets its chance");
-    script.run_for(4).assert_joined(&network);
+    let script = script.run_for(4);
+    script.assert_joined(&network);
+    assert!(!script.joiner.needs_the_link(script.now), "and keeps it");
+}
+
+#[test]
+fn e14_a_join_has_the_link_to_itself_only_while_state_keeps_coming() {
+    let network = TestNetwork::new(4);
+    let mut script = Script::new(&network, [(); 3].map(|()| honest(&network)));
+    let needs_it = |script: &Script| script.joiner.needs_the_link(script.now);
+    assert!(!needs_it(&script));
+    for _ in 0..3 {
+        script = script.run_for(15);
+        assert!(needs_it(&script));
+        script.joiner.on_state_arrived(script.now);
+    }
+    assert!(!needs_it(&script.run_for(60)));
 }

@@ -227,13 +227,6 @@ impl Validator {
         self.ordering.is_some() && self.committee.contains(peer)
     }
 
-    /// E14: a join makes the batches needless that would compete with it. But a quorum may need them.
-    fn make_way_for_state(&mut self, now: Uptime) {
-        if self.votes.voters(now).len() >= self.committee.quorum() {
-            self.dissemination.stand_aside(self.joiner.chases_until());
-        }
-    }
-
     /// Whether there is room for more of this epoch's commits (C2).
     fn has_room(&self) -> bool {
         self.chain.has_room() && self.early_commits.has_room()
@@ -386,7 +379,7 @@ impl Validator {
             Loaded::Delivered { peer, part, is_sound } => {
                 self.parts.on_checked(now, peer, (part, is_sound), actions);
                 if is_sound && part.file.kind == FileKind::State {
-                    self.make_way_for_state(now);
+                    self.joiner.on_state_arrived(now);
                 }
             }
             Loaded::Slices { peer, request, slices } => {

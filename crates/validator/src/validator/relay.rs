@@ -38,6 +38,9 @@ impl Validator {
         let is_caught_up = self.vitals.readiness().is_caught_up();
         self.joiner.sealed = self.seals.checkpoint_ahead();
         self.joiner.observe(self.chain.executed(), is_caught_up, actions);
+        // E14: a join makes the batches needless that would compete with it. But a quorum may need them.
+        let is_spare = || self.votes.voters(now).len() >= self.committee.quorum();
+        self.dissemination.stand_aside(self.joiner.needs_the_link(now) && is_spare());
         self.wholeness.turn.advance(now, self.committee.quorum(), actions);
         let is_leaving = self.is_stopping || self.wholeness.turn.is_held();
         self.ordering.iter_mut().for_each(|ordering| ordering.set_leaving(now, is_leaving));
