@@ -38,3 +38,15 @@ The outbox stored each order before signing, read the wallet's debits with a rec
 | first payment with an empty folder, after 10, 20 and 30 thousand | 2.8; 7.0; 9.3 s | 0.08; 0.15; 0.15 s |
 
 So the outbox makes 65 to 86% of the plain rate, where the target is 80%. In a profile on one thread, its own code takes under a tenth of the time. A quarter goes to decoding addresses, on both paths.
+
+Three later changes, in CPU seconds for 10,000 payments, on a busy machine:
+
+| | plain | outbox |
+|---|---|---|
+| before | 4.1 | 6.0 |
+| addresses are decoded once | 2.9 | 3.9 |
+| a signed copy is not parsed again | 2.9; 3.0; 3.3 | 4.3; 4.4; 4.5 |
+| a group is signed in one turn | 3.1; 3.3; 3.3 | 3.6; 3.7; 3.8 |
+
+The second change is lost in the noise. The third closed the gap: the outbox made 84, 94 and 102% of the plain rate. A profile of the time under the interpreter's lock had shown no difference at all between the two paths.
+The rest was eight threads that took turns at the signer for each order.

@@ -29,6 +29,12 @@ def address_bytes(text: str) -> bytes:
     """The key in an address. Raises `ValueError` if any character was mistyped."""
     if not isinstance(text, str):
         raise TypeError(f"give a wallet as its address, such as wallet.address, not {type(text)}")
+    return _decode(text)
+
+
+# One payment decodes each of its addresses several times.
+@lru_cache(4096)
+def _decode(text: str) -> bytes:
     number = 0
     for character in text.lower()[len(_PREFIX) + 1 :][:_DATA_DIGITS]:
         number = number << 5 | _ALPHABET.find(character) & 31

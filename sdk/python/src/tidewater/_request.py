@@ -138,8 +138,8 @@ class Request:
         if self._cut_off_us is not None and deadline_us >= self._cut_off_us - _JITTER_US:
             deadline_us = max(self._cut_off_us - random.randrange(_JITTER_US), 0)
         self._signatures += 1
-        order = replace(self.order, claims=claims, text=carried_text(key))
-        return replace(order, deadline_us=max(not_claiming(deadline_us), 0)).signed_by()
+        deadline_us, text = max(not_claiming(deadline_us), 0), carried_text(key)
+        return replace(self.order, claims=claims, text=text, deadline_us=deadline_us).signed_by()
 
     def take(self, sent: Transfer, result: Receipt | NoReceipt) -> None:
         # A validator that has not refused it may hold it until the fault has healed.

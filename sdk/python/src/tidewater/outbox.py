@@ -28,6 +28,7 @@ from .proofs import Receipt, Record
 from .transfer import Order, Party, Signer, Transfer
 
 Sign = Callable[[Transfer], Transfer]
+_SignAll = Callable[[list[Request]], list[Transfer]]
 
 _RETRY_S = 0.25
 _UPGRADING = "an outbox pays only in protocol version 7, so ask the members to raise the version"
@@ -62,7 +63,7 @@ class Outbox:
         again with the same one, or `cancel` it. Raises `ReferenceInUse` if it names other contents,
         and `Forbidden` if the client may not read a payer's wallet.
         """
-        [result] = self._pay([self._request(order)], sign)
+        [result] = self._pay([self._request(order)], partial(_sign_all, sign))
         if isinstance(result, NoReceipt):
             raise result
         return result
@@ -75,11 +76,12 @@ class Outbox:
         """
         turn, failures = threading.Lock(), list[Exception]()
 
-        def sign_in_turn(transfer: Transfer) -> Transfer:
+        # A turn for each order would cost a change of threads for each.
+        def sign_in_turn(group: list[Request]) -> list[Transfer]:
             with turn:
                 if not failures:
                     try:
-                        return sign(transfer)
+                        return _sign_all(sign, group)
                     except Exception as error:
                         failures.append(error)
             raise failures[0]
@@ -94,7 +96,8 @@ class Outbox:
         this reference. Any one of the wallet's signing keys may cancel. Raises as `submit` does.
         """
         note = self._note(self._client._meet(owner), reference, b"cancelled")
-        self._run([request := self._request(note)], lambda it: it.signed_by(owner))
+        request = self._request(note)
+        self._run([request], partial(_sign_all, lambda it: it.signed_by(owner)))
         if isinstance(ending := request.ending, NoReceipt):
             raise ending
         assert isinstance(ending, Used)
@@ -102,18 +105,18 @@ class Outbox:
             raise ending.undone()
         return ending.record
 
-    def _pay(self, group: list[Request], sign: Sign) -> list[Receipt | NoReceipt]:
+    def _pay(self, group: list[Request], sign: _SignAll) -> list[Receipt | NoReceipt]:
         self._run(group, sign)
         endings = [(it.order, it.ending) for it in group if it.ending]
         return [end.answer(order) if isinstance(end, Used) else end for order, end in endings]
 
-    def _run(self, group: list[Request], sign: Sign) -> None:
+    def _run(self, group: list[Request], sign: _SignAll) -> None:
         """Gives each its ending."""
         while group := self._search_patiently(group):
             # Of those with one reference, the later ones wait for the first.
             firsts = {it.order.reference: it for it in reversed(group)}
             sending = [it for it in group if firsts[it.order.reference] is it]
-            signed = [_signed(it.unsigned(), sign) for it in sending]
+            signed = sign(sending)
             results = self._client._submit(signed, may_end_busy=True)
             for request, transfer, result in zip(sending, signed, results, strict=True):
                 request.take(transfer, result)
@@ -163,7 +166,7 @@ class Outbox:
             return Request(self._client, self._keys_of, note, carries_over=True)
 
         def enter(group: list[Request]) -> list[bool]:
-            self._run(group, lambda it: it.signed_by(signer))
+            self._run(group, partial(_sign_all, lambda it: it.signed_by(signer)))
             return [isinstance(it.ending, Used) for it in group]
 
         # The folder goes on answering, so a signer that fails here stops no payment.
@@ -182,6 +185,10 @@ class Outbox:
 
     def _request(self, order: Order) -> Request:
         return Request(self._client, self._keys_of, order)
+
+
+def _sign_all(sign: Sign, group: list[Request]) -> list[Transfer]:
+    return [_signed(it.unsigned(), sign) for it in group]
 
 
 def _signed(unsigned: Transfer, sign: Sign) -> Transfer:

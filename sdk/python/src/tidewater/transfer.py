@@ -5,6 +5,7 @@ import secrets
 import unicodedata
 import uuid
 from contextlib import suppress
+from copy import copy
 from dataclasses import dataclass, field, replace
 from hashlib import sha256
 from typing import NamedTuple, Protocol, Self
@@ -38,6 +39,8 @@ _TAGS = {
     (False, True): b"\x11B",
 }
 _LAYOUTS = {tag: layout for layout, tag in _TAGS.items()}
+_Spends = Pay | Hold
+_Moves = _Spends | Settle | Release | Seize
 _SIGNATURE_BYTES = 64
 _MAX_TEXT_BYTES = 255
 _UUID = r"[0-9a-f]{32}|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
@@ -129,8 +132,7 @@ class Order:
     @property
     def legs(self) -> tuple[Leg, ...]:
         """The money that it moves, if it is applied."""
-        action = self.action
-        return action.legs if isinstance(action, Pay | Hold | Settle | Release | Seize) else ()
+        return self.action.legs if isinstance(self.action, _Moves) else ()
 
     def with_keys(self, wallet: str, *keys: str) -> Self:
         """With these keys of its policy to sign for `wallet`, in place of those that it lists."""
@@ -196,7 +198,9 @@ class Transfer:
         if strangers := {it.key for it in signers} - {party.key for party, _ in places}:
             raise ValueError(f"the key {min(strangers)} is not among the order's signers")
         new = {it.key: sized(it.sign(self._signed), _SIGNATURE_BYTES) for it in signers}
-        return Transfer(self._signed + b"".join(new.get(party.key, old) for party, old in places))
+        signed = copy(self)
+        signed.data = self._signed + b"".join(new.get(party.key, old) for party, old in places)
+        return signed
 
     def missing(self) -> list[Party]:
         """The signers whose signature is absent or false."""
@@ -223,7 +227,7 @@ def is_signature(signature: bytes, key: str, message: bytes) -> bool:
 
 def debited_by(order: Order) -> set[str]:
     """The wallets that a payment or a hold debits. The end of a hold is no new payment."""
-    return {leg.sender for leg in order.legs if isinstance(order.action, Pay | Hold)}
+    return {leg.sender for leg in order.action.legs} if isinstance(order.action, _Spends) else set()
 
 
 def payers_of(order: Order, own: set[str]) -> set[str]:
