@@ -80,6 +80,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Accepting a loss](accepting-a-loss.md)
 - [No look-up without witnesses](witnesses.md)
 - [What an issuer needs for a licence](issuers-powers.md)
+- [One signature for many payments](one-signature-for-many.md)
+- [A signer that stays running](a-resident-signer.md)
 - [Who can take part](who-can-take-part.md)
 - [Three clocks: uptime, the date and the ledger's time](three-clocks.md)
 - [A voter goes by its own clock](own-clock.md)

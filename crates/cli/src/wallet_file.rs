@@ -26,7 +26,13 @@ struct WalletFile {
 #[serde(untagged)]
 enum Secret {
     /// A public key, and the command that signs with it.
-    Outside { key: PublicKey, signer: String },
+    Outside {
+        key: PublicKey,
+        signer: String,
+        /// Whether that stays running, and answers line by line.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        resident: bool,
+    },
     /// An RFC 8032 secret key.
     Inside {
         #[serde(with = "hex")]
@@ -38,10 +44,14 @@ impl From<WalletFile> for KeyFile {
     fn from(WalletFile { wallet, secret }: WalletFile) -> Self {
         let key = match secret {
             Secret::Inside { seed } => WalletKey::from_seed(&seed).into(),
-            Secret::Outside { key, signer } => Signer::command(key, signer),
+            Secret::Outside { key, signer, resident } => outside(key, signer, resident),
         };
         Self { wallet, key }
     }
+}
+
+fn outside(key: PublicKey, line: String, is_resident: bool) -> Signer {
+    if is_resident { Signer::resident(key, line) } else { Signer::command(key, line) }
 }
 
 /// A key, and the wallet for which it acts. Only a wallet's first key has the wallet's address.
@@ -69,11 +79,15 @@ pub fn create_for_signer(
     wallet: Option<WalletId>,
     key: PublicKey,
     signer: String,
+    resident: bool,
 ) -> anyhow::Result<KeyFile> {
-    Signer::command(key, &signer).signature(TRIAL)?;
+    outside(key, signer.clone(), resident).signature(TRIAL)?;
     write(
         path,
-        WalletFile { wallet: wallet.unwrap_or(key), secret: Secret::Outside { key, signer } },
+        WalletFile {
+            wallet: wallet.unwrap_or(key),
+            secret: Secret::Outside { key, signer, resident },
+        },
     )
 }
 

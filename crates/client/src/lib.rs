@@ -57,6 +57,7 @@ mod roster;
 mod saved_handovers;
 pub mod sent_ids;
 mod signer;
+mod signer_command;
 mod statement;
 mod validator;
 mod waits;

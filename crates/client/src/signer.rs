@@ -1,16 +1,14 @@
 //! A wallet's key, wherever it is kept. No signature from outside is used before it is verified.
 
-use std::io::{self, Read, Write};
-use std::process::{Command, Stdio};
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::io;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_protocol::{
     Ed25519Signature, KeyProof, PublicKey, Transfer, WalletKey, verify_key_proofs,
 };
 
-/// How long a signer's command may take. An order has usually expired by then.
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::signer_command::{Resident, run};
 
 type Sign = dyn Fn(&[u8]) -> Result<[u8; 64], SignError> + Send + Sync;
 
@@ -43,12 +41,7 @@ impl Signer {
         key: PublicKey,
         sign: impl Fn(&[u8]) -> io::Result<Vec<u8>> + Send + Sync + 'static,
     ) -> Self {
-        let checked = move |message: &[u8]| {
-            let answer = sign(message).map_err(|error| SignError::Failed(key, error))?;
-            let proof = |it| KeyProof::Ed25519(key, message.to_vec().into(), Ed25519Signature(it));
-            let signature = answer.try_into().ok().filter(|&it| verify_key_proofs(&[proof(it)]));
-            signature.ok_or(SignError::False(key))
-        };
+        let checked = move |message: &[u8]| check(key, message, sign(message));
         Self { key, sign: Arc::new(checked), is_outside: true }
     }
 
@@ -57,6 +50,19 @@ impl Signer {
     pub fn command(key: PublicKey, line: impl Into<String>) -> Self {
         let line = line.into();
         Self::new(key, move |message| run(&line, message))
+    }
+
+    /// Runs `line` with `sh` once, and again only after a failure. For each signature, it reads a line with
+    /// the message in hexadecimal, and answers with a line that has the signature. That may take 30 s.
+    pub fn resident(key: PublicKey, line: impl Into<String>) -> Self {
+        let (line, running) = (line.into(), Mutex::new(None));
+        let sign = move |message: &[u8]| {
+            let running = &mut *running.lock();
+            // After a false answer, the next line might belong to this message.
+            check(key, message, Resident::ask(running, &line, message))
+                .inspect_err(|_| *running = None)
+        };
+        Self { key, sign: Arc::new(sign), is_outside: true }
     }
 
     /// Whether signing may block for long.
@@ -84,43 +90,26 @@ impl Signer {
     }
 }
 
+fn check(
+    key: PublicKey,
+    message: &[u8],
+    answer: io::Result<Vec<u8>>,
+) -> Result<[u8; 64], SignError> {
+    let answer = answer.map_err(|error| SignError::Failed(key, error))?;
+    let proof = |it| KeyProof::Ed25519(key, message.to_vec().into(), Ed25519Signature(it));
+    answer
+        .try_into()
+        .ok()
+        .filter(|&it| verify_key_proofs(&[proof(it)]))
+        .ok_or(SignError::False(key))
+}
+
 impl From<WalletKey> for Signer {
     fn from(key: WalletKey) -> Self {
         Self {
             key: key.id(),
             sign: Arc::new(move |message| Ok(key.signature(message))),
             is_outside: false,
-        }
-    }
-}
-
-fn run(line: &str, message: &[u8]) -> io::Result<Vec<u8>> {
-    let mut shell = Command::new("sh");
-    let mut child =
-        shell.args(["-c", line]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-    let (mut input, mut output) =
-        child.stdin.take().zip(child.stdout.take()).expect("they are piped");
-    let ((sender, answer), message, began) =
-        (mpsc::sync_channel(1), message.to_vec(), Instant::now());
-    // A process that the command has started may hold the pipes for longer than it is waited for.
-    std::thread::Builder::new().spawn(move || {
-        // A command that ends without reading is judged by its status and its output.
-        let _ = input.write_all(&message);
-        drop(input);
-        let mut bytes = Vec::new();
-        sender.send(output.read_to_end(&mut bytes).map(|_| bytes))
-    })?;
-    let answer = answer.recv_timeout(COMMAND_TIMEOUT);
-    while child.try_wait()?.is_none() && began.elapsed() < COMMAND_TIMEOUT {
-        std::thread::sleep(Duration::from_millis(1));
-    }
-    match (child.try_wait()?, answer) {
-        (Some(status), Ok(bytes)) if status.success() => bytes,
-        (Some(status), Ok(_)) => Err(io::Error::other(format!("its command ended with {status}"))),
-        _ => {
-            child.kill().and_then(|()| child.wait())?;
-            let why = format!("its command gave no answer in {} s", COMMAND_TIMEOUT.as_secs());
-            Err(io::Error::new(io::ErrorKind::TimedOut, why))
         }
     }
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -39,6 +40,9 @@ pub struct Pkcs11 {
     /// A file that holds the user's PIN [default: the variable TIDEWATER_PKCS11_PIN holds it].
     #[arg(long, value_name = "FILE")]
     pin_file: Option<PathBuf>,
+    /// Stay logged in, and answer each line of hexadecimal with a line that has its signature.
+    #[arg(long)]
+    resident: bool,
     /// Print the public key, and sign nothing.
     #[arg(long)]
     public_key: bool,
@@ -46,29 +50,49 @@ pub struct Pkcs11 {
 
 impl Pkcs11 {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        std::thread::spawn(|| {
-            std::thread::sleep(TIMEOUT);
-            output::note("the token does not answer\n");
-            std::process::exit(1);
-        });
-        let _turn = self.await_turn();
-        let session = self.log_in()?;
+        let class =
+            if self.public_key { ObjectClass::PUBLIC_KEY } else { ObjectClass::PRIVATE_KEY };
+        let (session, key) = self.in_turn(|| {
+            let session = self.log_in()?;
+            self.find(&session, class).map(|key| (session, key))
+        })?;
+        let plain = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let sign = |message: &[u8]| self.in_turn(|| Ok(session.sign(&plain, key, message)?));
         if self.public_key {
-            let key = self.find(&session, ObjectClass::PUBLIC_KEY)?;
+            let attributes =
+                self.in_turn(|| Ok(session.get_attributes(key, &[AttributeType::EcPoint])?))?;
             // Some tokens wrap the point in a DER string.
-            let key = match &session.get_attributes(key, &[AttributeType::EcPoint])?[..] {
+            let key = match &attributes[..] {
                 [Attribute::EcPoint(point)] if point.len() <= 34 => point.last_chunk().copied(),
                 _ => None,
             };
             let key = WalletId(key.context("it is no Ed25519 key")?);
             output.show(&json!({ "key": key }), key)?;
+        } else if self.resident {
+            for line in io::stdin().lines() {
+                let message =
+                    hex::decode(line?).context("a line must be a message in hexadecimal")?;
+                writeln!(io::stdout(), "{}", hex::encode(sign(&message)?))?;
+            }
         } else {
-            let (key, mut message) = (self.find(&session, ObjectClass::PRIVATE_KEY)?, Vec::new());
+            let mut message = Vec::new();
             io::stdin().read_to_end(&mut message)?;
-            let plain = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-            io::stdout().write_all(&session.sign(&plain, key, &message)?)?;
+            io::stdout().write_all(&sign(&message)?)?;
         }
         Ok(Ending::Success)
+    }
+
+    /// Ends the process if the token hangs.
+    fn in_turn<T>(&self, work: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let (_working, ended) = mpsc::channel::<()>();
+        std::thread::spawn(move || {
+            if ended.recv_timeout(TIMEOUT) == Err(RecvTimeoutError::Timeout) {
+                output::note("the token does not answer\n");
+                std::process::exit(1);
+            }
+        });
+        let _turn = self.await_turn();
+        work()
     }
 
     /// Some tokens fail under two logins at once. Where no file can be locked, it goes ahead.

@@ -36,6 +36,10 @@ pub enum Wallet {
         /// message, and writes the 64 bytes of its Ed25519 signature.
         #[arg(long, value_name = "COMMAND", requires = "public_key")]
         signer: Option<String>,
+        /// That command stays running, and answers each line of hexadecimal with a line that has its
+        /// signature, as `tidewater pkcs11 --resident` does. That is far quicker.
+        #[arg(long, requires = "signer")]
+        resident: bool,
         /// That signer's key: an address, or a file in PEM or DER.
         #[arg(long, value_name = "KEY", requires = "signer", value_parser = wallet_file::parse_key)]
         public_key: Option<wallet_file::NamedKey>,
@@ -77,9 +81,11 @@ impl Wallet {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         match self {
             Self::Open(open) => open.run(output).await,
-            Self::New { file, wallet, signer, public_key } => {
+            Self::New { file, wallet, signer, resident, public_key } => {
                 let file = match public_key.map(|key| key.id).zip(signer) {
-                    Some((key, line)) => wallet_file::create_for_signer(&file, wallet, key, line)?,
+                    Some((key, line)) => {
+                        wallet_file::create_for_signer(&file, wallet, key, line, resident)?
+                    }
                     None => wallet_file::create(&file, wallet)?,
                 };
                 output.show(&file.signatory(), file.key.id())?;

@@ -110,3 +110,24 @@ fn a_tokens_last_try_is_left_to_its_operator() {
     new_file(&folder, "hsm.key", &line, &key).assert_fails_with("one more wrong PIN would lock it");
     assert!(std::fs::read(&path).unwrap() == bytes, "the token has counted a try");
 }
+
+#[test]
+fn a_resident_signer_is_started_once_and_again_after_it_has_ended() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let (line, key) = hsm_key(&folder, "hsm");
+    new_file(&folder, "hsm.key --resident", "exit 3", &key).assert_fails_with("without an answer");
+    new_file(&folder, "hsm.key --resident", "cat", &key).assert_fails_with("64 bytes");
+    let starts = folder.path("starts");
+    // It ends after 30 answers.
+    let line = format!("echo >>{}; sed -u 30q | {line} --resident", starts.display());
+    new_file(&folder, "hsm.key --resident", &line, &key).json(0);
+    folder.run(&format!("--json send --from {ALICE} --to hsm.key --amount 50")).json(0);
+    folder.write("starts", "");
+    let rows: String = (0..40).map(|row| format!("{key},1,ROW-{row}\n")).collect();
+    folder.write("rows.csv", format!("to,amount,reference\n{rows}"));
+    let pay =
+        "--json pay-file rows.csv --from hsm.key --results out.csv --run R --count 40 --total 40";
+    assert_eq!(folder.run(pay).json(0)["applied"], 40);
+    assert!((2..5).contains(&folder.read("starts").len()), "each start is a line");
+}

@@ -47,9 +47,10 @@ from .errors import (
 from .genesis import Genesis
 from .outbox import Outbox
 from .proofs import Balance, HoldStatus, Outcome, Receipt, Record, Settings
+from .signers import CommandSigner, ResidentSigner
 from .statement import Line, Statement
 from .transfer import Order, Party, Signer, Transfer, TransferId, reference, reference_text
-from .wallet import CommandSigner, Wallet
+from .wallet import Wallet
 
 __all__ = [
     "Balance",
@@ -92,6 +93,7 @@ __all__ = [
     "Refused",
     "Release",
     "Settings",
+    "ResidentSigner",
     "Seize",
     "Settle",
     "Signer",

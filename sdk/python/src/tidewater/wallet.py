@@ -1,8 +1,6 @@
 """A wallet's key: in this process's memory, or behind an outside signer."""
 
 import json
-import subprocess
-from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
 from typing import Self
@@ -11,35 +9,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ._address import address as address_of
 from ._address import canonical
-from .transfer import Party, Signer, is_signature
-
-# How long a signer's command may take. An order has usually expired by then.
-_TIMEOUT_S = 30
-
-
-@dataclass(frozen=True)
-class CommandSigner:
-    """Runs `line` with `sh` for each signature, and raises `OSError` unless it gives a true one.
-
-    The command reads the message from its standard input, and writes the signature's 64 bytes.
-    After 30 s it is killed.
-    """
-
-    key: str
-    line: str = field(repr=False)
-
-    def sign(self, message: bytes) -> bytes:
-        failed, words = f"the signer of the key {self.key} failed", ["sh", "-c", self.line]
-        try:
-            ended = subprocess.run(words, input=message, stdout=subprocess.PIPE, timeout=_TIMEOUT_S)
-        except subprocess.TimeoutExpired:
-            # That error shows the command, which may hold a PIN.
-            raise TimeoutError(f"{failed}: its command gave no answer in {_TIMEOUT_S} s") from None
-        if ended.returncode:
-            raise OSError(f"{failed}: its command ended with status {ended.returncode}")
-        if not is_signature(ended.stdout, self.key, message):
-            raise OSError(f"{failed}: it did not give the 64 bytes of that key's signature")
-        return ended.stdout
+from .signers import CommandSigner, ResidentSigner
+from .transfer import Party, Signer
 
 
 class Wallet:
@@ -67,7 +38,8 @@ class Wallet:
             return cls(bytes.fromhex(file["seed"]), file["wallet"])
         if Path(path).stat().st_mode & 0o022:
             raise PermissionError(f"other users can change the command in {path}; `chmod 600` it")
-        return cls(CommandSigner(file["key"], file["signer"]), file["wallet"])
+        kind = ResidentSigner if file.get("resident") else CommandSigner
+        return cls(kind(file["key"], file["signer"]), file["wallet"])
 
     def sign(self, message: bytes) -> bytes:
         return self._secret.sign(message)

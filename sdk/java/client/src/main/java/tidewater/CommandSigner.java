@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -17,37 +19,45 @@ record CommandSigner(Address publicKey, String line) implements Signer {
 
   @Override
   public byte[] sign(byte[] message) {
+    Process process = start(publicKey, line);
     try {
-      byte[] signature = run(message);
-      if (signature.length != Ed25519.SIGNATURE_SIZE
-          || !Ed25519.verify(signature, 0, publicKey.bytes().array, 0, message, 0, message.length)) {
-        throw new IOException("it did not give the 64 bytes of that key's plain Ed25519 signature");
-      }
-      return signature;
-    } catch (IOException error) {
-      throw new UncheckedIOException(
-          "the signer of the key " + publicKey + " failed: " + error.getMessage(), error);
-    }
-  }
-
-  private byte[] run(byte[] message) throws IOException {
-    Process process =
-        new ProcessBuilder("sh", "-c", line).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    // A process that the command has started may hold the pipes for longer than it is waited for.
-    var answer = new FutureTask<>(() -> talkTo(process, message));
-    Client.daemon(answer).start();
-    try {
-      return answer.get(TIMEOUT_S, TimeUnit.SECONDS);
-    } catch (ExecutionException failure) {
-      throw new IOException(failure.getCause().getMessage(), failure.getCause());
-    } catch (TimeoutException silence) {
-      throw new IOException("its command gave no answer in " + TIMEOUT_S + " s");
-    } catch (InterruptedException interrupted) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted");
+      // A process that the command has started may hold the pipes for longer than it is waited for.
+      return checked(publicKey, message, task -> Client.daemon(task).start(), () -> talkTo(process, message));
     } finally {
       process.toHandle().destroyForcibly();
     }
+  }
+
+  static Process start(Address key, String line) {
+    try {
+      return new ProcessBuilder("sh", "-c", line).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    } catch (IOException error) {
+      throw failure(key, error);
+    }
+  }
+
+  /** What {@code ask} gives on another thread, if that comes in time and is the key's signature. */
+  static byte[] checked(Address key, byte[] message, Executor threads, Callable<byte[]> ask) {
+    var answer = new FutureTask<>(ask);
+    threads.execute(answer);
+    try {
+      byte[] signature = answer.get(TIMEOUT_S, TimeUnit.SECONDS);
+      if (signature.length != Ed25519.SIGNATURE_SIZE || !Ed25519.verify(signature, 0, key.bytes().array, 0, message, 0, message.length)) {
+        throw failure(key, new IOException("it did not give the 64 bytes of that key's plain Ed25519 signature"));
+      }
+      return signature;
+    } catch (ExecutionException error) {
+      throw failure(key, new IOException(error.getCause().getMessage(), error.getCause()));
+    } catch (TimeoutException silence) {
+      throw failure(key, new IOException("its command gave no answer in " + TIMEOUT_S + " s"));
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw failure(key, new InterruptedIOException("interrupted"));
+    }
+  }
+
+  private static UncheckedIOException failure(Address key, IOException error) {
+    return new UncheckedIOException("the signer of the key " + key + " failed: " + error.getMessage(), error);
   }
 
   private static byte[] talkTo(Process process, byte[] message) throws IOException, InterruptedException {

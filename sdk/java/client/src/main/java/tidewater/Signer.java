@@ -15,6 +15,14 @@ public interface Signer {
     return new CommandSigner(publicKey, line);
   }
 
+  /**
+   * Runs {@code line} once, and again only after a failure. For each signature, it reads a line with
+   * the message in hexadecimal, and answers with a line that has the signature.
+   */
+  static Signer resident(Address publicKey, String line) {
+    return new ResidentSigner(publicKey, line);
+  }
+
   Address publicKey();
 
   /** The 64 bytes of a plain RFC 8032 signature: no prehash, and no context. */

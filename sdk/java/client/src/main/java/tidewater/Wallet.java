@@ -45,7 +45,9 @@ public record Wallet(Address address, Signer signer) {
     if (permissions.contains(GROUP_WRITE) || permissions.contains(OTHERS_WRITE)) {
       throw new IOException("other users can change the command in " + path + "; `chmod 600` it");
     }
-    return Signer.command(Json.address(file.path("key")), Json.text(file.path("signer")));
+    Address key = Json.address(file.path("key"));
+    String line = Json.text(file.path("signer"));
+    return file.path("resident").asBoolean() ? Signer.resident(key, line) : Signer.command(key, line);
   }
 
   public Order.Party party() {
