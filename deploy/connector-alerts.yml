@@ -9,8 +9,8 @@ groups:
         annotations:
           summary: "The connector does not answer."
           description: >-
-            Read the last line of its log. A start waits for the database, and the connector exits when
-            its pass has expired.
+            Read the last line of its log. A start waits for the database, and a connector without a key
+            exits when its pass has expired.
 
       - alert: TidewaterConnectorNotReady
         expr: tidewater_connector_ready == 0
@@ -27,17 +27,17 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "Your webhook takes no movements."
-          description: "`/v1/status` has its last error. Nothing is lost: the page is repeated until it is taken."
+          summary: "A webhook takes no calls."
+          description: "The log has its last error. Nothing is lost: the call is repeated until it is taken."
 
       - alert: TidewaterConnectorCallsFail
         expr: >-
-          sum by (instance) (rate(tidewater_connector_calls_total{status="503", path!="/v1/status"}[5m]))
+          sum by (instance) (rate(tidewater_connector_calls_total{status=~"503|abandoned", path!="/v1/status"}[5m]))
           / sum by (instance) (rate(tidewater_connector_calls_total{path!="/v1/status"}[5m])) > 0.05
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "Over 5% of the calls get 503."
+          summary: "Over 5% of the calls get 503, or are given up."
           description: >-
             Their messages name the cause. Check the network with `tidewater status`, then the signers and
             the database. Callers must repeat each payment with the same key.

@@ -59,6 +59,7 @@ pub mod sent_ids;
 mod signer;
 mod signer_command;
 mod statement;
+mod statement_stream;
 mod validator;
 mod waits;
 

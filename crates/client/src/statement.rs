@@ -1,5 +1,6 @@
 //! A statement of account, and its JSON and CSV forms (sdk/README.md).
 
+use std::io::{self, Write};
 use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -164,29 +165,22 @@ impl AccountStatement {
     /// The first and the last row hold the two balances. The column `booked_late` is there only if
     /// a line is.
     pub fn to_csv(&self) -> String {
-        let balance_row = |time, balance, memo: &str| Row {
+        let has_late = self.lines.iter().any(|it| self.is_booked_late(it));
+        let mut csv = Csv::new(Vec::new(), has_late);
+        let text = csv
+            .open(self, !self.back_dated.is_empty())
+            .and_then(|()| csv.add(self))
+            .and_then(|()| csv.close(self));
+        String::from_utf8(text.expect("it writes to memory")).expect("it is text")
+    }
+
+    fn balance_row(&self, time: Timestamp, balance: i128, memo: &str) -> Row {
+        Row {
             time: date(time),
             balance: self.decimal(balance),
             memo: memo.into(),
             ..Row::default()
-        };
-        let name = match self.back_dated.is_empty() {
-            true => "opening balance",
-            false => "opening balance with back-dated movements",
-        };
-        let opening = balance_row(self.period.start, self.opening, name);
-        let closing = balance_row(self.period.end, self.closing, "closing balance");
-        let has_late = self.lines.iter().any(|it| self.is_booked_late(it));
-        let mut writer =
-            csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(Vec::new());
-        for row in [opening].into_iter().chain(self.rows(&self.lines)).chain([closing]) {
-            let (reference, memo) = (harmless_cell(&row.reference), harmless_cell(&row.memo));
-            let booked_late = has_late.then_some(row.booked_late.is_some());
-            let row =
-                Row { reference, memo, hold: None, resolver_reference: None, booked_late, ..row };
-            writer.serialize(row).expect("a row is plain data");
         }
-        String::from_utf8(writer.into_inner().expect("it writes to memory")).expect("it is text")
     }
 
     fn rows(&self, lines: &[StatementLine]) -> impl Iterator<Item = Row> {
@@ -204,6 +198,49 @@ impl AccountStatement {
                 .resolver_reference()
                 .map(|_| record.transfer.reference_text()),
             booked_late: self.is_booked_late(line).then_some(true),
+        })
+    }
+}
+
+/// Writes a statement, whose lines may come in parts.
+pub(crate) struct Csv<W: Write> {
+    writer: csv::Writer<W>,
+    has_late: bool,
+}
+
+impl<W: Write> Csv<W> {
+    pub fn new(out: W, has_late: bool) -> Self {
+        Self {
+            writer: csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(out),
+            has_late,
+        }
+    }
+
+    pub fn open(&mut self, it: &AccountStatement, has_back_dated: bool) -> io::Result<()> {
+        let name = if has_back_dated {
+            "opening balance with back-dated movements"
+        } else {
+            "opening balance"
+        };
+        self.write(it.balance_row(it.period.start, it.opening, name))
+    }
+
+    pub fn add(&mut self, part: &AccountStatement) -> io::Result<()> {
+        part.rows(&part.lines).try_for_each(|row| self.write(row))
+    }
+
+    pub fn close(mut self, it: &AccountStatement) -> io::Result<W> {
+        self.write(it.balance_row(it.period.end, it.closing, "closing balance"))?;
+        self.writer.into_inner().map_err(csv::IntoInnerError::into_error)
+    }
+
+    fn write(&mut self, row: Row) -> io::Result<()> {
+        let (reference, memo) = (harmless_cell(&row.reference), harmless_cell(&row.memo));
+        let booked_late = self.has_late.then_some(row.booked_late.is_some());
+        let row = Row { reference, memo, hold: None, resolver_reference: None, booked_late, ..row };
+        self.writer.serialize(row).map_err(|it| match it.into_kind() {
+            csv::ErrorKind::Io(error) => error,
+            other => unreachable!("a row is plain data: {other:?}"),
         })
     }
 }

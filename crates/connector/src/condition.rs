@@ -26,6 +26,8 @@ struct Troubles {
     /// Since when the feed has failed, and why it last did.
     feed: Option<(Instant, String)>,
     webhook: Option<String>,
+    /// Whether the last attempt to tell of low balances failed.
+    low_balances: bool,
     /// As last measured, if that has worked.
     lag: Option<Duration>,
     /// Since when it has been behind, and by how much it last was.
@@ -99,6 +101,15 @@ impl Condition {
 
     pub fn note_webhook(&self, failure: Option<String>) {
         self.troubles().webhook = failure;
+    }
+
+    pub fn note_low_balances(&self, has_failed: bool) {
+        self.troubles().low_balances = has_failed;
+    }
+
+    pub fn does_a_webhook_fail(&self) -> bool {
+        let troubles = self.troubles();
+        troubles.webhook.is_some() || troubles.low_balances
     }
 
     pub fn webhook_failure(&self) -> Option<String> {

@@ -23,6 +23,14 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 /// PostgreSQL's codes for a lock that is taken, a table that has not got its key yet, a standby, too many
 /// connections, a lost connection, and a server that is stopping, has crashed or is starting.
 const PASSING: [&str; 8] = ["55P03", "42803", "25006", "53300", "08006", "57P01", "57P02", "57P03"];
+/// PgBouncer's words for the same. It has one code for all its errors, a wrong password too.
+const POOLERS_PASSING: [&str; 5] = [
+    "server login has been failing",
+    "no more connections",
+    "_timeout",
+    "server conn crashed",
+    "connect failed",
+];
 
 /// A question to the database.
 pub(crate) trait InTime<'a, T>:
@@ -114,6 +122,7 @@ impl StoreError {
             }
             Self::Database(sqlx::Error::Database(error)) => {
                 error.code().is_some_and(|it| PASSING.contains(&&*it))
+                    || POOLERS_PASSING.iter().any(|it| error.message().contains(it))
             }
             _ => false,
         }

@@ -23,7 +23,8 @@ impl Store {
             Some(row) => row,
             None => {
                 let insert = query(
-                    "INSERT INTO webhooks SELECT $1, last_delivered, 0 FROM feed WHERE true ON CONFLICT (name) DO NOTHING",
+                    "INSERT INTO webhooks SELECT $1, CASE WHEN pruned > last_delivered THEN pruned ELSE last_delivered END, 0 \
+                    FROM feed WHERE true ON CONFLICT (name) DO NOTHING",
                 );
                 self.write(insert.bind(name.to_string())).await?;
                 select().fetch_one(&self.readers).in_time().await?

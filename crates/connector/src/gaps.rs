@@ -43,7 +43,7 @@ impl Store {
     /// Whether the feed has passed this entry's number since it first watched a wallet, and has not filed it.
     pub(crate) async fn has_missed(&self, number: i64) -> sqlx::Result<bool> {
         let select = query_scalar::<_, i64>(
-            "SELECT COALESCE((SELECT min(since) FROM watched), 0) FROM feed WHERE next_position > $1 \
+            "SELECT COALESCE((SELECT min(since) FROM watched), 0) FROM feed WHERE next_position > $1 AND pruned < $2 \
             AND NOT EXISTS (SELECT json FROM movements WHERE number = $2 GROUP BY number)",
         );
         let position = (number - 1) / NUMBERS_PER_POSITION;

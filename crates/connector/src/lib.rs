@@ -5,6 +5,7 @@
 //! killed at any moment, and several copies may share a PostgreSQL database.
 
 mod api;
+mod balances;
 mod bookmarks;
 mod calls;
 mod carry_over;
@@ -12,6 +13,7 @@ mod condition;
 mod database;
 mod database_url;
 mod deliveries;
+mod expired_holds;
 mod feed;
 mod first_bookmark;
 mod gaps;
@@ -27,6 +29,7 @@ mod payee;
 mod payer;
 mod payment;
 mod pool;
+mod pruning;
 mod recheck;
 mod refiling;
 mod schema;
@@ -42,6 +45,8 @@ mod webhook;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::select_all;
 use rustix::process::{Resource, getrlimit};
 use tidewater_api::PlainServer;
 use tidewater_client::ReadError;
@@ -49,6 +54,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
+pub use balances::{LowBalances, Threshold};
 pub use bookmarks::FeedError;
 pub use calls::CallError;
 pub use carry_over::{CarryError, CarryOver};
@@ -88,6 +94,12 @@ pub struct Connector {
     pub token: String,
     /// Where it sends the movements.
     pub webhook: Option<Webhook>,
+    /// Whom it tells of low balances.
+    pub low_balances: Option<LowBalances>,
+    /// Whether it releases the expired holds on its own wallets.
+    pub releases_holds: bool,
+    /// For how long it keeps movements, if not for ever.
+    pub keep: Option<Duration>,
 }
 
 impl Connector {
@@ -111,12 +123,15 @@ impl Connector {
             idle_timeout: IDLE_TIMEOUT,
             buffer_bytes: 256 << 10,
         };
-        let delivering = async {
-            match &self.webhook {
-                Some(webhook) => webhook.deliver(store, condition, filed).await,
-                None => std::future::pending().await,
-            }
-        };
+        let (payer, webhook) = (&self.payer, self.webhook.as_ref());
+        let chores = [
+            webhook.map(|it| it.deliver(store, condition, filed).boxed()),
+            self.low_balances.as_ref().map(|it| it.watch(payer, condition).boxed()),
+            self.releases_holds.then(|| expired_holds::release(payer, store).boxed()),
+            self.keep.map(|it| store.prune(it, webhook.map(Webhook::name), &payer.client).boxed()),
+            Some(lag::watch(&payer.client, store, condition).boxed()),
+            Some(store.refile(&payer.client).boxed()),
+        ];
         // Verifying old pages must not hold up the feed.
         let (watchlist, payer) = (self.watchlist.clone(), self.payer.clone());
         let mut rechecking = JoinSet::new();
@@ -124,9 +139,7 @@ impl Connector {
         tokio::select! {
             error = feed.follow() => Stopped::Forbidden(error),
             never = server.serve(port, routes) => match never {},
-            never = lag::watch(&self.payer.client, store, condition) => match never {},
-            never = delivering => match never {},
-            never = store.refile(&self.payer.client) => match never {},
+            (never, ..) = select_all(chores.into_iter().flatten()) => match never {},
         }
     }
 }

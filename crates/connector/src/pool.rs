@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use futures_util::stream::{self, BoxStream, FuturesUnordered};
+use futures_util::stream::{self, BoxStream};
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use sqlx::any::{AnyPoolOptions, AnyQueryResult, AnyRow, AnyStatement, AnyTypeInfo};
 use sqlx::pool::PoolConnection;
@@ -13,6 +13,7 @@ use sqlx::{
     Any, AnyConnection, AnyPool, Connection, Either, Execute, Executor, Row, SqlStr, Transaction,
 };
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::database::InTime;
 use crate::{RETRY_DELAY, StoreError};
@@ -21,7 +22,7 @@ use crate::{RETRY_DELAY, StoreError};
 const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(12);
 /// For that, and for a second connection that a server or a pooler may not grant.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The wait before a second request for a connection. It doubles for each further one.
+/// How often a call whose request is slow looks for a free connection.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How often each of two connections is asked for its server process.
 const POOLER_PROBES: usize = 16;
@@ -61,10 +62,21 @@ impl Pool {
 
     pub async fn postgres(url: &str, size: u32) -> Result<Self, StoreError> {
         check_sessions(url).await?;
+        let turn = Arc::new(Mutex::new(Instant::now()));
         let connections = options(size)
-            .after_connect(|it, _| {
+            .after_connect(move |it, _| {
+                let turn = turn.clone().lock_owned();
                 Box::pin(async {
-                    it.execute(include_str!("postgres.sql")).await?;
+                    // A full PgBouncer holds the first statement back, and counts its connection
+                    // long after we have closed that. So after one without an answer, the next waits.
+                    let mut next_at = turn.await;
+                    if *next_at > Instant::now() {
+                        tokio::time::sleep_until(*next_at).await;
+                    }
+                    *next_at = Instant::now() + ACQUIRE_TIMEOUT;
+                    let answer = it.execute(include_str!("postgres.sql")).await;
+                    *next_at = Instant::now();
+                    answer?;
                     check_writable(it).await
                 })
             })
@@ -80,18 +92,17 @@ impl Pool {
     }
 
     /// A request that has begun to connect takes no connection that comes free, and the server may
-    /// never grant it another. So a slow one is hedged.
+    /// never grant it another. So a slow one is left to run, while the call looks for a free one.
     pub async fn acquire(&self) -> sqlx::Result<PoolConnection<Any>> {
         let Some(url) = &self.url else { return self.connections.acquire().await };
-        let (mut requests, mut delay) = (FuturesUnordered::new(), HEDGE_DELAY);
+        let mut request = tokio::spawn(self.connections.acquire());
         let answer = loop {
-            requests.push(self.connections.acquire());
-            match tokio::time::timeout(delay, requests.select_next_some()).await {
-                Ok(answer) => break answer,
-                Err(_) => delay *= 2,
+            match tokio::time::timeout(HEDGE_DELAY, &mut request).await {
+                Ok(answer) => break answer.unwrap_or(Err(sqlx::Error::PoolClosed)),
+                Err(_) if let Some(free) = self.connections.try_acquire() => return Ok(free),
+                Err(_) => {}
             }
         };
-        drop(requests);
         // The driver keeps the cause to itself.
         if matches!(answer, Err(sqlx::Error::PoolTimedOut))
             && let Ok(url) = url.try_lock()

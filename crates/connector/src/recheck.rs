@@ -83,7 +83,7 @@ fn first_difference(
 
 impl Store {
     /// From the first movement to the first bookmark. Nothing shows that a wallet was watched any earlier.
-    async fn unchecked(&self) -> sqlx::Result<Option<Range<Position>>> {
+    pub(crate) async fn unchecked(&self) -> sqlx::Result<Option<Range<Position>>> {
         let select = query_as(
             "SELECT rechecked, next_position, (SELECT min(number) FROM movements), \
             (SELECT min(position) FROM bookmarks) FROM feed WHERE differs_at IS NULL GROUP BY only_row",

@@ -9,6 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::redirect::Policy;
 use reqwest::{StatusCode, Url};
+use serde::Serialize;
 use sha2::Sha256;
 use tidewater_protocol::Digest;
 use tokio::sync::Notify;
@@ -42,7 +43,7 @@ pub enum WebhookError {
     Http(#[from] reqwest::Error),
 }
 
-/// A URL that takes movements.
+/// A URL that takes the connector's signed calls.
 pub struct Webhook {
     http: reqwest::Client,
     url: Url,
@@ -76,8 +77,14 @@ impl Webhook {
         condition: &Condition,
         filed: &Notify,
     ) -> Infallible {
-        let mut delivery =
-            Delivery { webhook: self, store, condition, limit: MOVEMENTS_AT_ONCE, begun: None };
+        let mut delivery = Delivery {
+            webhook: self,
+            store,
+            condition,
+            limit: MOVEMENTS_AT_ONCE,
+            posted: 0,
+            begun: None,
+        };
         let mut backoff = RETRY_DELAY;
         loop {
             let outcome = delivery.post_next().await;
@@ -92,10 +99,10 @@ impl Webhook {
                 }
                 Err(error) => {
                     tracing::warn!(error, "cannot deliver movements just now");
-                    let refused = error.downcast_ref::<NotTaken>().filter(|it| it.movements > 1);
+                    let refused = error.downcast_ref::<NotTaken>().filter(|_| delivery.posted > 1);
                     // Any failure that comes again may be the page's size.
-                    if let Some(it) = refused.filter(|it| it.is_too_much || backoff > RETRY_DELAY) {
-                        delivery.limit = it.movements / 2;
+                    if refused.is_some_and(|it| it.is_too_much || backoff > RETRY_DELAY) {
+                        delivery.limit = delivery.posted / 2;
                     }
                     if !refused.is_some_and(|it| it.is_too_much) {
                         tokio::time::sleep(backoff).await;
@@ -106,8 +113,8 @@ impl Webhook {
         }
     }
 
-    async fn post(&self, page: &Page) -> Result<(), Failure> {
-        let body = serde_json::to_string(page)?;
+    pub(crate) async fn post(&self, message: &impl Serialize) -> Result<(), Failure> {
+        let body = serde_json::to_string(message)?;
         let (id, time) = (Digest::sha256(body.as_bytes()), UNIX_EPOCH.elapsed()?.as_secs());
         let code = self.key.clone().chain_update(format!("{id}.{time}.{body}")).finalize();
         let request = (self.http.post(self.url.clone()))
@@ -130,18 +137,17 @@ impl Webhook {
                 (Vec::from_iter(causes.map(ToString::to_string)).join(": "), false)
             }
         };
-        Err(NotTaken { why, is_too_much, movements: page.movements.len() }.into())
+        Err(NotTaken { why, is_too_much }.into())
     }
 }
 
-type Failure = Box<dyn Error + Send + Sync>;
+pub(crate) type Failure = Box<dyn Error + Send + Sync>;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{why}")]
 struct NotTaken {
     why: String,
     is_too_much: bool,
-    movements: usize,
 }
 
 struct Delivery<'a> {
@@ -150,6 +156,8 @@ struct Delivery<'a> {
     condition: &'a Condition,
     /// The most movements in the next page.
     limit: usize,
+    /// How many the last one had.
+    posted: usize,
     /// How many movements of the entry after that one the receiver has, if it could not take them all.
     begun: Option<(Delivered, usize)>,
 }
@@ -161,11 +169,13 @@ impl Delivery<'_> {
         let delivered = self.store.delivered(self.webhook.name()).await?;
         let filter = Filter { after: delivered.last, ..Filter::default() };
         let entries = self.store.entries(filter, self.limit).await?;
+        self.store.check_kept(delivered.last).await??;
         let taken = self.begun.filter(|it| it.0 == delivered).map_or(0, |it| it.1);
         let (page, taken) = cut_page(entries, delivered.last, taken, self.limit);
         if page.movements.is_empty() {
             return Ok(false);
         }
+        self.posted = page.movements.len();
         self.webhook.post(&page).await?;
         self.limit = MOVEMENTS_AT_ONCE.min(self.limit + self.limit.div_ceil(4));
         self.store.note_delivered(self.webhook.name(), delivered, page.next).await?;

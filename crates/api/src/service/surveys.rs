@@ -69,7 +69,11 @@ impl Service {
             }
         };
         let given = if query.summaries { list.wallets.len() } else { 0 };
-        self.call.pay_for_page(1 + given / OWN_RECORDS_PER_READ).await?;
+        match name {
+            Some(_) => self.call.pay_for_page(1 + given / OWN_RECORDS_PER_READ).await?,
+            // The check may have put it in debt. A refusal now would have it ask for that again.
+            None => self.call.settle_reads(0, given / OWN_RECORDS_PER_READ),
+        }
         self.permit_all(&list).await?;
         let answer = self.backend.survey(&self.caller, list.wallets.clone(), query).await?;
         self.permit_all(&list).await?;

@@ -105,6 +105,11 @@ impl Statement {
             let proven = self.file.make(&client, fetch).await?;
             return proof::show(proven, self.csv, &client.network().committee(), output);
         }
+        if self.csv {
+            let writing =
+                client.write_statement((wallet.id, currency), self.since, self.until, io::stdout());
+            return writing.await.map(|()| Ending::Success);
+        }
         let statement = client.statement(wallet.id, currency, self.since, self.until).await?;
         show_statement(&statement, self.csv, output)
     }

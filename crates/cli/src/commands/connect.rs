@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
+use futures_util::future::OptionFuture;
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_connector::{
-    Connector, Group, Payer, PayerOptions, Store, StoreError, Watchlist, Webhook,
+    Connector, Group, LowBalances, Payer, PayerOptions, Store, StoreError, Threshold, Watchlist,
+    Webhook,
 };
-use tidewater_protocol::{Position, WalletId};
+use tidewater_protocol::{HoldTerms, Position, WalletId};
 
 use crate::connection::{Connection, OUTBOX, trimmed};
 use crate::output::{Ending, Output};
@@ -87,6 +89,19 @@ pub struct Connect {
     #[arg(long, env = "TIDEWATER_WEBHOOK_SECRET", value_name = "SECRET", hide_env_values = true)]
     #[arg(value_parser = trimmed)]
     webhook_secret: Option<String>,
+    /// An amount below which a balance is low, for all wallets or for one: `USD=1000.00`, or `tw1…:USD=1000.00`.
+    #[arg(long, value_name = "THRESHOLD", requires = "low_balance_webhook")]
+    low_balance: Vec<Threshold>,
+    /// A URL to which the low balances are posted, whenever another account is among them or one no longer is.
+    #[arg(long, value_name = "URL", requires_all = ["webhook_secret", "low_balance"])]
+    #[arg(value_parser = trimmed)]
+    low_balance_webhook: Option<String>,
+    /// Release each hold on the wallets of --key once it has expired.
+    #[arg(long, requires = "key")]
+    release_expired_holds: bool,
+    /// Delete movements that are older than this, such as `400d` [default: keep all].
+    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    keep: Option<Duration>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -118,8 +133,18 @@ impl Connect {
         let keys = keys.collect::<Result<Vec<_>, _>>()?;
         let group_key = self.group_key.as_deref().map(wallet_file::read).transpose()?;
         let listed = self.watch.iter().map(|it| read_wallets(it)).collect::<Result<Vec<_>, _>>()?;
-        let webhook = self.webhook.zip(self.webhook_secret);
-        let webhook = webhook.map(|(url, secret)| Webhook::new(&url, &secret)).transpose()?;
+        let [webhook, low_webhook] = [self.webhook, self.low_balance_webhook].map(|url| {
+            url.zip(self.webhook_secret.as_ref())
+                .map(|(url, secret)| Webhook::new(&url, secret))
+                .transpose()
+        });
+        let (webhook, low_webhook) = (webhook?, low_webhook?);
+        let (keep, releases_holds) = (self.keep, self.release_expired_holds);
+        ensure!(keep.is_none_or(|it| it >= Duration::from_secs(1)), "--keep must be at least 1s");
+        ensure!(
+            !releases_holds || keep.is_none_or(|it| it > HoldTerms::MAX_LIFE),
+            "--release-expired-holds finds them among the movements, so --keep must be over 30d"
+        );
         // SQLite makes its files itself, and they hold payments.
         rustix::process::umask(0o077.into());
 
@@ -163,6 +188,11 @@ impl Connect {
             store: Some(store.clone()),
         };
         let payer = Payer::new(client, keys, options)?;
+        let low_balances = low_webhook.map(|it| LowBalances::new(it, self.low_balance, &payer));
+        let low_balances = OptionFuture::from(low_balances)
+            .await
+            .transpose()
+            .map_err(|why| anyhow!("--low-balance: {why}"))?;
         watchlist.always_watch(own.into_iter().chain(listed.concat()).collect(), &payer).await;
         let port =
             tidewater_api::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
@@ -171,7 +201,19 @@ impl Connect {
         thread::spawn(move || {
             output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))
         });
-        Err(Connector { payer, store, watchlist, token, webhook }.run(port).await.into())
+        Err(Connector {
+            payer,
+            store,
+            watchlist,
+            token,
+            webhook,
+            low_balances,
+            releases_holds,
+            keep,
+        }
+        .run(port)
+        .await
+        .into())
     }
 }
 

@@ -140,3 +140,22 @@ fn a_feed_that_is_only_slow_says_that_it_is_behind() {
     eventually("it has caught up", || connector.status().1["lag_ms"] == 0 && is_ready());
     assert_eq!(connector.movements("").last().unwrap()["amount"], "1.00");
 }
+
+#[test]
+fn a_call_whose_caller_gives_up_is_counted() {
+    let folder = Folder::new();
+    let localnet = folder.localnet(1);
+    let connector = Connector::start(&folder, &format!("--key {ALICE}"));
+    let get = |path: &str, seconds: &str| {
+        let options =
+            ["--silent", "--noproxy", "*", "--oauth2-bearer", TOKEN, "--max-time", seconds];
+        Finished::of(Command::new("curl").args(options).arg(format!("{}{path}", connector.url)))
+            .output
+    };
+    signal("STOP", localnet.validator_processes()[0]);
+    eventually("it is counted", || {
+        get("/v1/balances", "0.5");
+        get("/metrics", "20").contains(r#"calls_total{path="/v1/balances",status="abandoned"}"#)
+    });
+    signal("CONT", localnet.validator_processes()[0]);
+}

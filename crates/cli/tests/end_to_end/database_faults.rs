@@ -119,6 +119,40 @@ fn calls_share_the_connections_that_the_server_grants() {
 }
 
 #[test]
+fn a_pooler_with_few_sessions_keeps_room_for_its_other_clients() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let (_pooler, url) =
+        postgres.pooler("pool_mode = session\ndefault_pool_size = 2\nmax_client_conn = 20");
+    let connector = logging(&folder, &format!("--database {url}"));
+    assert_files(&folder, &connector, "1.00");
+    thread::scope(|scope| {
+        for _ in 0..16 {
+            scope.spawn(|| {
+                (0..20).for_each(|_| assert_eq!(connector.call("movements", None).0, 200))
+            });
+        }
+    });
+    let other = Command::new("psql")
+        .args(["-Atc", "SELECT 1", &url.replace("/postgres", "/template1")])
+        .output();
+    assert_eq!(other.unwrap().stdout, b"1\n");
+}
+
+#[test]
+fn a_start_waits_while_a_pooler_cannot_reach_its_server() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let (_pooler, url) = postgres.pooler("pool_mode = session\nclient_login_timeout = 1");
+    drop(postgres);
+    let mut connector = logging(&folder, &format!("--database {url}"));
+    eventually("it has tried twice", || {
+        folder.read("log").matches("waiting for the database").count() > 1
+    });
+    assert!(connector.process.0.try_wait().unwrap().is_none());
+}
+
+#[test]
 fn a_pooler_works_in_session_mode_and_is_refused_in_the_others() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
     let _localnet = folder.localnet(1);

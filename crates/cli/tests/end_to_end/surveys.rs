@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use tidewater_client::{ReadError, Resolution, SurveyQuery, Surveyed};
-use tidewater_protocol::{Digest, Pass, Position, Scope, Timestamp, TransferId};
+use tidewater_protocol::{Digest, Pass, Position, Scope, Timestamp, TransferId, WalletKey};
 
 use crate::feed::pay;
 use crate::harness::{ALICE, BOB, Folder, curl};
@@ -63,6 +63,24 @@ async fn a_survey_takes_each_wallets_pass_at_each_call() {
         .await
         .unwrap();
     assert!(is_denied(validator.survey(Surveyed::List(list), query).await));
+}
+
+#[tokio::test]
+async fn a_list_whose_check_takes_all_of_a_strangers_reads_is_kept() {
+    let folder = Folder::new();
+    drop(folder.localnet_with("--private --validators 1"));
+    let settings = "localnet/validator-0/node.toml";
+    folder.write(
+        settings,
+        folder.read(settings).replace("reads_per_s = 1000000", "reads_per_s = 30"),
+    );
+    let _localnet = folder.localnet_with("--private --validators 1");
+    let (client, keys) =
+        (folder.client(), Vec::from_iter((0..=255).map(|it| WalletKey::from_seed(&[it; 32]))));
+    keys.iter().for_each(|it| client.read_as(it.id(), it));
+    let wallets = Vec::from_iter(keys.iter().map(WalletKey::id));
+    let findings = client.survey(&wallets).read().await.unwrap();
+    assert!(findings.summaries().map(|it| it.wallet).eq(wallets));
 }
 
 #[tokio::test]

@@ -53,10 +53,18 @@ pub struct StatementEvidence {
 }
 
 /// A reading, with the balances that had to be confirmed for it.
-struct Reading<T> {
-    kept: Vec<T>,
+struct Reading<K> {
+    /// It has taken the records, newest first.
+    kept: K,
     opening: Option<Confirmed<Balance>>,
     closing: Option<Confirmed<Balance>>,
+}
+
+/// The same for a statement.
+pub(crate) struct Period<K> {
+    pub kept: K,
+    opening: Option<Confirmed<Balance>>,
+    pub closing: Confirmed<Balance>,
 }
 
 #[derive(Clone, Copy)]
@@ -123,9 +131,29 @@ impl Client {
         since: Option<Timestamp>,
         until: Option<Timestamp>,
     ) -> Result<StatementEvidence, ReadError> {
+        let until = until.unwrap_or(Timestamp::NEVER);
+        let Period { mut kept, opening, closing } =
+            self.period((wallet, currency), since, until, Vec::push).await?;
+        let since = since.unwrap_or(Timestamp(0));
+        kept.reverse();
+        let is_asked = |time| (since..until).contains(&time);
+        let is_shown = |it: &&mut LogRecord| is_asked(it.date()) || is_asked(it.timestamp);
+        let shown = Vec::from_iter(kept.iter_mut().filter(is_shown));
+        self.add_holds(shown).await?;
+        Ok(StatementEvidence { opening, closing, records: kept })
+    }
+
+    /// Gives each record of a statement to `keep`, newest first. Each validator's reading begins a new `K`.
+    pub(crate) async fn period<K: Default>(
+        &self,
+        (wallet, currency): (WalletId, Currency),
+        since: Option<Timestamp>,
+        until: Timestamp,
+        keep: impl Fn(&mut K, LogRecord) + Copy,
+    ) -> Result<Period<K>, ReadError> {
         self.await_block_after(since).await;
         let latest = self.confirmed_balance(wallet, currency).await?.into_inner();
-        let (since, until) = (since.unwrap_or(Timestamp(0)), until.unwrap_or(Timestamp::NEVER));
+        let since = since.unwrap_or(Timestamp(0));
         let (proven, mut end) = (proven_until(&latest.statement), End::from(latest.statement));
         if since > until.min(proven) {
             return Err(ReadError::EmptyPeriod);
@@ -134,13 +162,9 @@ impl Client {
             let height = confirm_closing_height(&self.directory().roster(), currency, until).await;
             end.earlier = height.ok().filter(|&height| height < end.closing.height);
         }
-        let Reading { mut kept, opening, closing } =
-            self.reading(Start::Since(since), end, Some).await?;
-        let is_asked = |time| (since..until).contains(&time);
-        let is_shown = |it: &&mut LogRecord| is_asked(it.date()) || is_asked(it.timestamp);
-        let shown = Vec::from_iter(kept.iter_mut().filter(is_shown));
-        self.add_holds(shown).await?;
-        Ok(StatementEvidence { opening, closing: closing.unwrap_or(latest), records: kept })
+        let Reading { kept, opening, closing } =
+            self.reading(Start::Since(since), end, keep).await?;
+        Ok(Period { kept, opening, closing: closing.unwrap_or(latest) })
     }
 
     /// What `keep` takes of each record, oldest first.
@@ -150,7 +174,7 @@ impl Client {
         end: End,
         keep: impl Fn(LogRecord) -> Option<T> + Copy,
     ) -> Result<Vec<T>, ReadError> {
-        Ok(self.reading(start, end, keep).await?.kept)
+        Ok(self.listing(start, end, keep).await?.kept)
     }
 
     /// The same up to `block`, and the checkpoint there. `closing` is of that block or a later one, and
@@ -164,16 +188,28 @@ impl Client {
     ) -> Result<(Vec<T>, Checkpoint), ReadError> {
         let earlier = (latest >= Some(block.next_position())).then_some(block.height);
         let end = End { earlier, latest: latest.filter(|_| earlier.is_none()), ..closing.into() };
-        let reading = self.reading(start, end, keep).await?;
+        let reading = self.listing(start, end, keep).await?;
         Ok((reading.kept, reading.closing.map_or(closing, |it| it.statement).into()))
     }
 
-    async fn reading<T>(
+    async fn listing<T>(
         &self,
         start: Start,
         end: End,
         keep: impl Fn(LogRecord) -> Option<T> + Copy,
-    ) -> Result<Reading<T>, ReadError> {
+    ) -> Result<Reading<Vec<T>>, ReadError> {
+        let mut reading =
+            self.reading(start, end, move |all: &mut Vec<T>, it| all.extend(keep(it))).await?;
+        reading.kept.reverse();
+        Ok(reading)
+    }
+
+    async fn reading<K: Default>(
+        &self,
+        start: Start,
+        end: End,
+        keep: impl Fn(&mut K, LogRecord) + Copy,
+    ) -> Result<Reading<K>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
             let verified = AtomicU32::new(0);
             let walk = |it| history_from(&roster, Arc::as_ref(it), start, end, keep, &verified);
@@ -183,26 +219,25 @@ impl Client {
     }
 }
 
-async fn history_from<T>(
+async fn history_from<K: Default>(
     roster: &Roster,
     validator: &Validator,
     start: Start,
     end @ End { closing, earlier, debits, .. }: End,
-    keep: impl Fn(LogRecord) -> Option<T>,
+    keep: impl Fn(&mut K, LogRecord),
     verified: &AtomicU32,
-) -> Result<Reading<T>, ReadError> {
-    let mut reading = Reading { kept: Vec::new(), opening: None, closing: None };
+) -> Result<Reading<K>, ReadError> {
+    let mut reading = Reading { kept: K::default(), opening: None, closing: None };
     let (mut count, mut oldest, mut next) = (0, None::<(Position, Height)>, None);
     let take = |record: LogRecord| {
         if record.height > earlier.unwrap_or(closing.height) {
             next = Some(record.position);
         } else {
             (count, oldest) = (count + 1, Some((record.position, record.height)));
-            reading.kept.extend(keep(record));
+            keep(&mut reading.kept, record);
         }
     };
     let older = walk(validator, start, end, take, verified).await?;
-    reading.kept.reverse();
 
     let latest = BalanceQuery::latest(closing.wallet, closing.currency);
     let at = |height, next| BalanceQuery { height, next, signed: true, debits, ..latest };

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
@@ -16,7 +16,11 @@ use super::hedged::HedgedRead;
 use crate::connection::with_retries;
 use crate::error::expect;
 use crate::roster::Roster;
+use crate::waits::POLL_INTERVAL;
 use crate::{Client, ReadError, Validator};
+
+/// For so long one validator is believed that nothing has changed.
+const LONGEST_QUIET: Duration = Duration::from_secs(4);
 
 /// Reads the same wallets again and again. The client needs each one's key or pass, or a member's pass.
 pub struct Survey {
@@ -39,8 +43,8 @@ pub struct Findings {
     pub(crate) began: Instant,
     /// When the epoch of its signers began.
     pub(crate) epoch: Timestamp,
-    /// That of one part. They differ only in their digests.
-    pub(crate) status: SurveyStatus,
+    /// Its block. The digest is that of the first 1,024 wallets.
+    pub status: SurveyStatus,
     parts: Vec<Arc<[WalletSummary]>>,
 }
 
@@ -88,12 +92,30 @@ impl Survey {
             )?;
             Ok(Findings { began, epoch: roster.committee.root_timestamp(), status, parts })
         };
-        let findings = client.in_newest_epoch(read).await?;
+        let listed = || self.parts.iter().map(|it| it.lists.lock().len()).sum::<usize>();
+        let findings = loop {
+            // A try that has left the list with another validator makes the next one quicker.
+            match (listed(), client.in_newest_epoch(read).await) {
+                (before, Err(ReadError::Unconfirmed)) if listed() > before => {}
+                (_, findings) => break findings?,
+            }
+        };
         check_age(findings.status.timestamp).map(|()| findings)
     }
 
-    /// Whether one validator says that anything has changed since the last reading. That costs no signature.
-    pub(super) async fn has_news(&self) -> Result<bool, ReadError> {
+    /// Waits until a reading is worth its signatures: one validator says that something has changed since
+    /// the last, or 4 s have passed, since that one may lie.
+    pub async fn await_news(&self) {
+        let asking = async {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            while let Ok(false) = self.has_news().await {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        _ = tokio::time::timeout(LONGEST_QUIET, asking).await;
+    }
+
+    async fn has_news(&self) -> Result<bool, ReadError> {
         let roster = self.client.directory().roster();
         for part in &self.parts {
             let ask = |validator| part.ask(validator, SurveyQuery::default());
@@ -154,8 +176,10 @@ impl Part {
         let wallets = Surveyed::Wallets(
             self.wallets.iter().map(|&it| (it, validator.pass_for(it))).collect(),
         );
-        let (list, answer) = with_retries(|| validator.survey(wallets.clone(), query)).await?;
+        // Its check of the passes may outlast the query's height, and must not be in vain.
+        let (list, _) =
+            with_retries(|| validator.survey(wallets.clone(), SurveyQuery::default())).await?;
         self.lists.lock().insert(validator.member, list);
-        Ok(answer)
+        Ok(with_retries(|| validator.survey(Surveyed::List(list), query)).await?.1)
     }
 }

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{AccountSummary, Balance, BlockResults, Currency, Position, WalletId};
@@ -13,13 +12,10 @@ use tidewater_rpc::{LogRecord, MAX_PAGE_RECORDS};
 use tokio::sync::Notify;
 
 use super::{BookCursor, Bookmark, CALLS_AT_ONCE, Checkpoint, Findings, Start, Survey};
-use crate::waits::POLL_INTERVAL;
 use crate::{Client, ReadError};
 
 /// A stretch is meant to have at most so many records, about 40 MB. One with four times as many is cut.
 const STRETCH_RECORDS: u64 = 1 << 15;
-/// For so long one validator is believed that nothing has changed.
-const LONGEST_QUIET: Duration = Duration::from_secs(4);
 
 type Account = (WalletId, Currency);
 
@@ -45,8 +41,8 @@ pub struct WalletsFollower {
     books: HashMap<WalletId, u64>,
     /// Those entries from the bookmark on.
     unpaid: BTreeMap<Position, WalletId>,
-    /// When it last had all that there was.
-    caught_up_at: Option<Instant>,
+    /// Whether the last stretch ended where the log did.
+    is_caught_up: bool,
 }
 
 impl Client {
@@ -56,9 +52,9 @@ impl Client {
         wallets: &[WalletId],
         from: impl Into<Bookmark>,
     ) -> WalletsFollower {
-        let (checkpoints, books, unpaid, caught_up_at) = Default::default();
+        let (checkpoints, books, unpaid, is_caught_up) = Default::default();
         let (client, survey, bookmark) = (self.clone(), self.survey(wallets), from.into());
-        WalletsFollower { client, survey, bookmark, checkpoints, books, unpaid, caught_up_at }
+        WalletsFollower { client, survey, bookmark, checkpoints, books, unpaid, is_caught_up }
     }
 }
 
@@ -70,12 +66,8 @@ impl WalletsFollower {
 
     /// The next stretch. It waits up to 4 s for a record, and then gives one without. After an error, call it again.
     pub async fn try_next(&mut self) -> Result<Stretch, ReadError> {
-        while let Some(since) = self.caught_up_at {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            let news = tokio::time::timeout(LONGEST_QUIET, self.survey.has_news());
-            if since.elapsed() > LONGEST_QUIET || !matches!(news.await, Ok(Ok(false))) {
-                self.caught_up_at = None;
-            }
+        if std::mem::take(&mut self.is_caught_up) {
+            self.survey.await_news().await;
         }
         let (findings, position) = (self.survey.read().await?, self.bookmark.position);
         let left = findings.status.log_length.0.checked_sub(position.0).ok_or(ReadError::Undone)?;
@@ -87,8 +79,7 @@ impl WalletsFollower {
         let mut length = left.div_ceil(due.div_ceil(STRETCH_RECORDS).max(1));
         loop {
             if let Some(stretch) = self.read(&findings, length).await? {
-                self.caught_up_at =
-                    (stretch.end.position == position + left).then_some(findings.began);
+                self.is_caught_up = stretch.end.position == position + left;
                 return Ok(stretch);
             }
             length = length.div_ceil(8);

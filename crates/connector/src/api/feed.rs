@@ -143,7 +143,7 @@ async fn unproven(State(feed): State<FeedState>) -> Result<Json<Vec<Unproven>>, 
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct Search {
-    /// The `next` of an earlier page.
+    /// The `next` of an earlier page. Left out, it begins with the oldest that is kept.
     after: Option<i64>,
     /// Only this wallet's.
     #[param(value_type = Option<String>)]
@@ -173,13 +173,19 @@ async fn movements(
     feed.condition.check_movements().await.map_err(unavailable)?;
     feed.store.check_halt().await?;
     let entries = feed.store.entries(filter, MAX_PAGE_MOVEMENTS).await?;
-    check_after(&feed, after.unwrap_or(0)).await?;
+    if let Some(after) = after {
+        check_after(&feed, after).await?;
+    }
     let next = entries.last().map_or(after.unwrap_or(0), |it| it.0);
     Ok(Json(Page { movements: entries.into_iter().flat_map(|it| it.1).collect(), next }))
 }
 
-/// Fails if the reader may have passed a movement of a wallet that the feed had forgotten.
+/// Fails if the reader may have passed a movement of a wallet that the feed had forgotten, or has missed one that is deleted.
 async fn check_after(feed: &FeedState, after: i64) -> Result<(), Problem> {
+    feed.store
+        .check_kept(after)
+        .await?
+        .map_err(|it| Problem::new(StatusCode::CONFLICT, it.to_string()))?;
     if let Some(from) =
         feed.store.missed_from().await?.filter(|it| it * NUMBERS_PER_POSITION < after)
     {

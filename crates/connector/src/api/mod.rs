@@ -1,5 +1,6 @@
 //! The JSON API for the bank's own systems.
 
+mod balances;
 mod feed;
 mod holds;
 mod lookups;
@@ -34,6 +35,7 @@ pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router 
     let (calls, mut document) = OpenApiRouter::with_openapi(Header::openapi())
         .merge(feed::routes().with_state(feed.clone()))
         .merge(lookups::routes(feed.clone()))
+        .merge(balances::routes(payer.clone()))
         .merge(holds::routes().with_state(payer.clone()))
         .merge(payments::routes().with_state(payer))
         .split_for_parts();

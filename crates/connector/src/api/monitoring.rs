@@ -55,12 +55,28 @@ async fn count(
     request: Request,
     next: Next,
 ) -> Response {
-    let (began, path) = (Instant::now(), ("path", path.as_str().to_owned()));
+    let mut call = Call { monitor, path, began: Instant::now(), status: None };
     let response = next.run(request).await;
-    let status = ("status", response.status().as_str().to_owned());
-    monitor.calls.get_or_create(&[path.clone(), status]).inc();
-    monitor.durations.get_or_create(&[path]).observe(began.elapsed().as_secs_f64());
+    call.status.replace(response.status());
     response
+}
+
+/// It is counted as it ends, even if its caller has given up.
+struct Call {
+    monitor: Arc<Monitor>,
+    path: MatchedPath,
+    began: Instant,
+    status: Option<StatusCode>,
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        let path = ("path", self.path.as_str().to_owned());
+        let status =
+            ("status", self.status.as_ref().map_or("abandoned", StatusCode::as_str).into());
+        self.monitor.calls.get_or_create(&[path.clone(), status]).inc();
+        self.monitor.durations.get_or_create(&[path]).observe(self.began.elapsed().as_secs_f64());
+    }
 }
 
 impl Monitor {
@@ -78,7 +94,9 @@ impl Monitor {
 async fn ready(State(monitor): State<Arc<Monitor>>) -> (StatusCode, &'static str) {
     match monitor.is_ready().await {
         true => (StatusCode::OK, "ready\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready; see /v1/status\n"),
+        false => {
+            (StatusCode::SERVICE_UNAVAILABLE, "not ready: /v1/status fails, or has no lag_ms\n")
+        }
     }
 }
 
@@ -95,8 +113,8 @@ async fn metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
         ),
         (
             "webhook_failing",
-            "Whether the last call of the webhook failed",
-            flag(condition.webhook_failure().is_some()),
+            "Whether the last call of a webhook failed",
+            flag(condition.does_a_webhook_fail()),
         ),
     ] {
         value.into_iter().for_each(|it| registry.register(name, help, ConstGauge::new(it)));

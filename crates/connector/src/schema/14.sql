@@ -34,3 +34,6 @@ CREATE TABLE IF NOT EXISTS told (
     id BYTEA NOT NULL,
     UNIQUE (wallet, reference)
 );
+
+-- The number of the last movement that has been deleted for its age.
+ALTER TABLE feed ADD COLUMN pruned BIGINT NOT NULL DEFAULT 0;

@@ -35,7 +35,17 @@ async fn start(validator: &Running) -> SocketAddr {
         .await
         .expect("there is room");
     tokio::spawn(
-        Connector { payer, store, watchlist, token: TOKEN.into(), webhook: None }.run(port),
+        Connector {
+            payer,
+            store,
+            watchlist,
+            token: TOKEN.into(),
+            webhook: None,
+            low_balances: None,
+            releases_holds: false,
+            keep: None,
+        }
+        .run(port),
     );
     address
 }
@@ -57,6 +67,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         format!("GET /v1/receipts/{id}"),
         "POST /v1/payments/lookup\n\n{\"references\":[\"INV-1\",\"INV-9\"]}".into(),
         "GET /v1/payments?reference=INV-1".into(),
+        format!("GET /v1/balances/{}/USD", wallet_key(2).id()),
         "GET /v1/movements?after=9223372036854775807&reference=INV-1".into(),
     ];
     calls.map(String::into_bytes).into()
