@@ -11,6 +11,7 @@ use tokio::sync::{Notify, mpsc};
 use crate::condition::Condition;
 use crate::halts::Halt;
 use crate::movement::Entry;
+use crate::payer::MAX_SOUGHT;
 use crate::source::{Reading, Source};
 use crate::store::Cursor;
 use crate::{CallError, FeedError, Payer, RETRY_DELAY, Store, Watchlist};
@@ -60,7 +61,7 @@ impl Feed<'_> {
         let mut end = self.watchlist.cursor().await?.0.next_position;
         self.compare_with_the_log().await?;
         self.store.date_secret(&self.payer.client).await?;
-        let mut readings = self.readings_from(end);
+        let (mut readings, mut watched) = (self.readings_from(end), None);
         loop {
             let mut ready = Vec::new();
             _ = tokio::time::timeout(QUIET, readings.recv_many(&mut ready, PAGES_AHEAD)).await;
@@ -86,10 +87,14 @@ impl Feed<'_> {
             if is_heard {
                 self.condition.note_progress();
             }
-            if cursor.next_position != end
-                || reading.watched.is_some_and(|it| it != cursor.last_watched)
-            {
-                (end, readings) = (cursor.next_position, self.readings_from(cursor.next_position));
+            watched = reading.watched.or(watched);
+            // Statements are dear to begin anew, so a copy that is a little behind another reads on.
+            let may_trail = watched.is_some() && reading.records.len() < MAX_SOUGHT;
+            let is_in_step =
+                cursor.next_position == end || (may_trail && end < cursor.next_position);
+            if !is_in_step || watched.is_some_and(|it| it != cursor.last_watched) {
+                (end, watched) = (cursor.next_position, None);
+                readings = self.readings_from(end);
             }
         }
     }

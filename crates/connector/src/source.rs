@@ -7,7 +7,7 @@ use tidewater_protocol::{Position, WalletId};
 
 use crate::calls::is_call_id;
 use crate::feed::PAGES_AHEAD;
-use crate::{CallError, FeedError, Payer, Watchlist};
+use crate::{CallError, FeedError, Payer, RETRY_DELAY, Watchlist};
 
 /// A part of the log that has been read.
 #[derive(Default)]
@@ -90,13 +90,21 @@ impl Source {
                     }
                     Err(error) => return Err(error.into()),
                 },
-                Self::Wallets(follower, watched) => {
-                    let Stretch { start, end, records } = follower.try_next().await?;
-                    if end.block.is_some() {
+                Self::Wallets(follower, watched) => match follower.try_next().await {
+                    Ok(Stretch { end: Bookmark { block: None, .. }, .. }) => {}
+                    Ok(Stretch { start, end, records }) => {
                         let (marks, watched) = (vec![start, end], Some(*watched));
                         return Ok(Reading { marks, first: start.position, records, watched });
                     }
-                }
+                    // It keeps what it knows of the accounts. The lag shows if this lasts.
+                    Err(
+                        error @ (ReadError::Unconfirmed | ReadError::Timeout | ReadError::Call(_)),
+                    ) => {
+                        tracing::warn!(%error, "cannot read the wallets' statements just now");
+                        tokio::time::sleep(RETRY_DELAY).await;
+                    }
+                    Err(error) => return Err(error.into()),
+                },
             }
         }
     }

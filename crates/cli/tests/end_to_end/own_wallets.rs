@@ -135,6 +135,28 @@ fn it_watches_no_wallet_that_it_may_not_read_and_leaves_none_out_unasked() {
 }
 
 #[test]
+fn two_copies_with_a_sponsors_credential_share_a_database() {
+    let (folder, postgres) = (Folder::new(), crate::postgres::Postgres::start());
+    drop(private(&folder, 4));
+    let made =
+        folder.run(&format!("--json credential bank --wallet {}", folder.wallet(BOB).id())).json(0);
+    let settings = "localnet/validator-1/node.toml";
+    folder.write(settings, folder.read(settings) + "\n" + made["settings"].as_str().unwrap());
+    let _localnet = private(&folder, 4);
+    let sponsor =
+        folder.genesis().committee().unwrap().configuration().validators[1].governance_key;
+    let token = made["token"].as_str().unwrap();
+    let options =
+        format!("--key {BOB} --validator {sponsor} --token {token} --database {}", postgres.url);
+    let [one, other] = [(); 2].map(|()| after_the_first_payment(&folder, &options));
+    ["1", "2", "3"].into_iter().for_each(|it| drop(pay(&folder, BOB, it)));
+    wait_for(&one, &["1.00", "2.00", "3.00"]);
+    drop(one);
+    pay(&folder, BOB, "4");
+    wait_for(&other, &["1.00", "2.00", "3.00", "4.00"]);
+}
+
+#[test]
 fn a_wallets_pass_is_enough_to_follow_it() {
     let folder = Folder::new();
     let _localnet = private(&folder, 1);

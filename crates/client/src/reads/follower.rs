@@ -1,11 +1,12 @@
 //! The commit stream, verified, across failures.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
-use tidewater_protocol::{BlockDigest, Position, Timestamp};
+use tidewater_protocol::{BlockDigest, Position, PublicKey, Timestamp};
 use tidewater_rpc::LogRecord;
 
 use super::rotation::Rotation;
@@ -61,6 +62,7 @@ impl Follower {
             rotation: Rotation::default(),
             source: None,
             heard: Instant::now(),
+            refusers: HashSet::new(),
         };
         let pages = stream::unfold(reader, async |mut it| Some((it.next().await, it)));
         Self { bookmark, pages: pages.boxed() }
@@ -102,6 +104,8 @@ struct Reader {
     source: Option<Source>,
     /// When a validator last showed that the log leads to the bookmark.
     heard: Instant,
+    /// The members that have refused it the log in this round.
+    refusers: HashSet<PublicKey>,
 }
 
 struct Source {
@@ -117,6 +121,7 @@ impl Reader {
         loop {
             let size = self.client.directory().roster().validators.len();
             let (mut denials, mut verdict, mut other_logs) = (Denials::default(), Ok(()), 0);
+            self.refusers.clear();
             for _ in 0..size {
                 match self.next_page().await {
                     Ok(records) if records.is_empty() => {}
@@ -132,14 +137,18 @@ impl Reader {
                 if 3 * other_logs >= size {
                     return Err(ReadError::Undone);
                 }
+                // A validator that knows the client's token may need no pass, and just have no news.
+                let endpoints = &self.client.directory().config.endpoints;
+                if endpoints
+                    .iter()
+                    .all(|it| it.token.is_none() || self.refusers.contains(&it.member))
+                {
+                    verdict.clone()?;
+                }
                 if self.heard.elapsed() > LONG_SILENCE {
                     self.explain_silence().await?;
                 }
                 tokio::time::sleep(RETRY_DELAY).await;
-            }
-            // A validator that knows the client's token needs no pass, and may just have no news.
-            if self.client.directory().config.endpoints.iter().all(|it| it.token.is_none()) {
-                verdict?;
             }
         }
     }
@@ -206,7 +215,11 @@ impl Reader {
         let validator = self.rotation.next(&self.client.validators());
         let Bookmark { position, block } = self.bookmark;
         let position = Position(position.0.saturating_sub(block.is_some().into()));
-        let pages = validator.open_log(position, true).await?;
+        let pages = validator.open_log(position, true).await;
+        if pages.as_ref().is_err_and(ReadError::is_refused_outright) {
+            self.refusers.insert(validator.member);
+        }
+        let pages = pages?;
         Ok(Source { validator, pages, position, pace: Pace::default() })
     }
 }
