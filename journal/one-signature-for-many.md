@@ -8,7 +8,7 @@ What would that gain? We priced it, and ship no such format.
 ## The prototype
 
 A wallet signs the root of a Merkle tree over the ids of a group. It ran on batches of 128 transfers of 500 bytes, with the product's own hashes, trees and batch verifier.
-The commit "Price one signature for many payments with a prototype" has it, as the example `one_signature`. Two layouts were priced:
+Commit a6a6fed9 has it, as the example `one_signature`. Two layouts were priced:
 
 - **Side by side.** The group stays together in one batch, and has one signature. Validators build its tree.
 - **A path in each.** Each transfer carries the signature and its own path, so it still travels alone. Validators check each root once in a batch.
