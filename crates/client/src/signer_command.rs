@@ -50,7 +50,7 @@ pub(crate) fn run(line: &str, message: &[u8]) -> io::Result<Vec<u8>> {
 /// A command that answers a line with a line. It is killed when this is dropped.
 pub(crate) struct Resident {
     child: Child,
-    questions: mpsc::Sender<String>,
+    questions: mpsc::SyncSender<String>,
     answers: mpsc::Receiver<String>,
 }
 
@@ -74,7 +74,7 @@ impl Resident {
     fn start(line: &str) -> io::Result<Self> {
         let (child, mut input, output) = start(line)?;
         let ((questions, asked), (answered, answers)) =
-            (mpsc::channel::<String>(), mpsc::channel());
+            (mpsc::sync_channel::<String>(1), mpsc::sync_channel(1));
         let mut lines = BufReader::new(output).lines();
         std::thread::Builder::new().spawn(move || {
             asked.iter().try_for_each(|question| {

@@ -84,7 +84,7 @@ impl Pkcs11 {
 
     /// Ends the process if the token hangs.
     fn in_turn<T>(&self, work: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let (_working, ended) = mpsc::channel::<()>();
+        let (_working, ended) = mpsc::sync_channel::<()>(0);
         std::thread::spawn(move || {
             if ended.recv_timeout(TIMEOUT) == Err(RecvTimeoutError::Timeout) {
                 output::note("the token does not answer\n");
