@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use tidewater_protocol::{BookEntry, Head, Position, Reference, Rejection, Timestamp};
 
+use crate::Ledger;
 use crate::prefetch::prefetch;
 use crate::table::{self, RowNumber, Table};
 use crate::undo_log::UndoLog;
@@ -53,6 +54,8 @@ pub(crate) struct Books {
     pub window: Window,
     /// How many have opened without an account.
     pub without_account_count: u32,
+    /// The entries that no head covers yet, in the order of the log.
+    pub unhashed: Vec<(BookNumber, BookEntry)>,
 }
 
 impl Books {
@@ -60,7 +63,7 @@ impl Books {
     pub fn from_rows(rows: Vec<Book>) -> Self {
         let without_account_count =
             rows.iter().filter(|it| it.opened_without_account).count() as u32;
-        Self { table: Table::of(rows), window: Window::default(), without_account_count }
+        Self { table: Table::of(rows), without_account_count, ..Self::default() }
     }
 
     /// The wallet's book, if it is open.
@@ -155,7 +158,22 @@ impl Books {
         }
         let entry = BookEntry::new(key, end - 1, is_paid);
         undo_log.books[book.addition as usize].entries.push(entry);
-        (book.head, book.count, book.changes_end) = (book.head.next(&entry), book.count + 1, end);
+        (book.count, book.changes_end) = (book.count + 1, end);
+        self.unhashed.push((number, entry));
+    }
+
+    /// Brings the heads up to date. No rule reads the head of a book that its own block has changed,
+    /// so they can wait until a batch is applied, and be hashed side by side.
+    pub fn hash_heads(&mut self) {
+        let step = |&(number, entry): &(BookNumber, _)| (self.table[number].head, entry);
+        let steps = Vec::from_iter(self.unhashed.iter().map(step));
+        for (((number, entry), (before, _)), after) in
+            self.unhashed.drain(..).zip(&steps).zip(Head::next_of_each(&steps))
+        {
+            // A book that has several entries goes on from the last.
+            let head = &mut self.table[number].head;
+            *head = if head == before { after } else { head.next(&entry) };
+        }
     }
 
     /// Takes back a block that found `len` books, but not its rows in the window.
@@ -169,23 +187,28 @@ impl Books {
     /// Brings into the cache what it takes to check and enter these keys, with these heads if any.
     pub fn warm<'a>(
         &self,
-        keys: impl Iterator<Item = (WalletHash, Reference, Option<&'a Head>)> + Clone,
+        keys: impl Iterator<Item = (WalletHash, Reference, Option<&'a Head>)>,
         began: Timestamp,
     ) {
         if self.table.len() == 0 {
             return;
         }
-        self.table.warm_slots(keys.clone().map(|(wallet, ..)| wallet));
-        for (wallet, key, head) in keys {
-            if let Some(number) = self.table.guess(&wallet) {
-                let book = &self.table[number];
-                // A book lies across two lines of the cache.
-                prefetch(&book.wallet);
-                prefetch(&book.addition);
-                self.window.warm(&Row::key(number, key));
-                head.inspect(|it| self.window.warm(&Row::head(number, &it.in_epoch(began))));
+        let mut all = Vec::with_capacity(Ledger::WARMED_AT_ONCE);
+        keys.for_each(|key| all.push(key));
+        let numbers = self.table.guess_all(all.iter().map(|(wallet, ..)| wallet));
+        for book in numbers.iter().flatten().map(|&number| &self.table[number]) {
+            // A book may lie across two lines of the cache.
+            prefetch(&book.wallet);
+            prefetch(&book.addition);
+        }
+        let mut rows = Vec::with_capacity(2 * all.len());
+        for (&(_, key, head), number) in all.iter().zip(numbers) {
+            if let Some(number) = number {
+                rows.push(Row::key(number, key));
+                rows.extend(head.map(|it| Row::head(number, &it.in_epoch(began))));
             }
         }
+        self.window.warm(&rows);
     }
 }
 

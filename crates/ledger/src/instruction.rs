@@ -114,9 +114,7 @@ impl Instruction {
 
     /// The keys that it may add to books, each with its wallet, and with the head if it is claimed.
     #[inline]
-    pub(crate) fn book_keys(
-        &self,
-    ) -> impl Iterator<Item = (WalletHash, Reference, Option<&Head>)> + Clone {
+    pub(crate) fn book_keys(&self) -> impl Iterator<Item = (WalletHash, Reference, Option<&Head>)> {
         let (claims, head) = match &self.body {
             Body::Order { in_books: Some(claims), .. } => (&claims[..], None),
             Body::Plain(_, head) => (&[][..], head.as_ref()),

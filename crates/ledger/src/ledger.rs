@@ -142,7 +142,9 @@ impl Ledger {
                 _ => Line::Skipped,
             }
         };
-        instructions.iter().enumerate().map(apply).collect()
+        let lines = instructions.iter().enumerate().map(apply).collect();
+        self.books.hash_heads();
+        lines
     }
 
     /// Gives the next position to an instruction whose id has just been claimed for it.

@@ -82,7 +82,10 @@ impl Shard {
     /// Asks for the place where a search for this hash begins.
     #[inline]
     pub fn warm(&self, hash: u32) {
-        self.places(hash).take(1).for_each(|place| prefetch(&self.lines[place].hashes[0]));
+        let lines: &[Line] = &self.lines;
+        if let Some(line) = lines.get(hash as usize & lines.len().wrapping_sub(1)) {
+            prefetch(&line.hashes[0]);
+        }
     }
 
     #[inline]

@@ -113,9 +113,19 @@ impl<R: Row, const SHARDS: usize> Table<R, SHARDS> {
         }
     }
 
+    /// A guess for each key. All places in the index are asked for before the first is read.
+    pub fn guess_all<'a>(&self, keys: impl Iterator<Item = &'a R::Key>) -> Vec<Option<RowNumber>>
+    where
+        R::Key: 'a,
+    {
+        let places = Vec::from_iter(keys.map(|key| self.hash(key)));
+        places.iter().for_each(|&(shard, hash)| self.shards[shard].warm(hash));
+        Vec::from_iter(places.iter().map(|&(shard, hash)| self.shards[shard].find(hash, |_| true)))
+    }
+
     /// The row that probably has this key, found without reading any.
     #[inline]
-    pub fn guess(&self, key: &R::Key) -> Option<RowNumber> {
+    fn guess(&self, key: &R::Key) -> Option<RowNumber> {
         let (shard, hash) = self.hash(key);
         self.shards[shard].find(hash, |_| true)
     }

@@ -91,7 +91,7 @@ impl Window {
         for (term, rows) in blocks {
             window.present.0 = term;
             for rows in rows.chunks(ROWS_AT_ONCE) {
-                rows.iter().for_each(|row| window.warm(row));
+                window.warm(rows);
                 rows.iter().for_each(|&row| window.add(row));
             }
         }
@@ -115,11 +115,10 @@ impl Window {
         self.shards[shard].find(hash, is_it).is_some()
     }
 
-    /// Asks for the row's place in the index.
-    #[inline]
-    pub fn warm(&self, row: &Row) {
-        let (shard, hash) = self.hash(row);
-        self.shards[shard].warm(hash);
+    /// Asks for the rows' places in the index, in such close succession that their misses overlap.
+    pub fn warm(&self, rows: &[Row]) {
+        let places = Vec::from_iter(rows.iter().map(|row| self.hash(row)));
+        places.into_iter().for_each(|(shard, hash)| self.shards[shard].warm(hash));
     }
 
     #[inline]

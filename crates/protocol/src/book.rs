@@ -35,11 +35,21 @@ impl Head {
     /// That of the book with one more entry.
     #[inline]
     pub fn next(self, entry: &BookEntry) -> Self {
-        let mut bytes = [0; size_of::<Self>() + size_of::<BookEntry>()];
+        Self::of(&self.joined(entry))
+    }
+
+    /// The same for each, side by side.
+    pub fn next_of_each(steps: &[(Self, BookEntry)]) -> impl Iterator<Item = Self> + use<> {
+        let messages = Vec::from_iter(steps.iter().map(|(head, entry)| head.joined(entry)));
+        Digest::sha256_of_each(&messages).into_iter().map(|digest| Self(field(&digest.0, 0)))
+    }
+
+    fn joined(self, entry: &BookEntry) -> [u8; size_of::<Self>() + size_of::<BookEntry>()] {
+        let mut bytes = [0; _];
         let (head, rest) = bytes.split_at_mut(size_of::<Self>());
         head.copy_from_slice(&self.0);
         rest.copy_from_slice(&entry.0);
-        Self::of(&bytes)
+        bytes
     }
 
     /// That of the book with these further entries, oldest first.
