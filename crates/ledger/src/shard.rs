@@ -104,30 +104,36 @@ impl Shard {
     }
 
     pub fn remove(&mut self, hash: u32, row: RowNumber) {
-        let len = self.len;
-        // Most lie in their first line, and no search goes on from that.
-        if let Some(place) = self.places(hash).next()
-            && let line = &mut self.lines[place]
-            && !line.is_full()
-            && let Some(slot) = line.rows.iter().position(|&it| it == row)
-        {
-            for place in 0..SLOTS - 1 {
-                let from = place + usize::from(place >= slot);
-                (line.hashes[place], line.rows[place]) = (line.hashes[from], line.rows[from]);
+        let slot_in = |place: usize| self.lines[place].rows.iter().position(|&it| it == row);
+        let found = self.places(hash).find_map(|place| Some((place, slot_in(place)?)));
+        let mut leaving = Some(found.expect("it was inserted"));
+        while let Some((place, slot)) = leaving {
+            // A search stops at a line with room, so a row that had passed this one takes the room.
+            leaving = self.lines[place].is_full().then(|| self.first_past(place)).flatten();
+            let (hash, row) = leaving.map_or((0, VACANT), |(place, slot)| {
+                (self.lines[place].hashes[slot], self.lines[place].rows[slot])
+            });
+            let line = &mut self.lines[place];
+            for to in 0..SLOTS - 1 {
+                let from = to + usize::from(to >= slot);
+                (line.hashes[to], line.rows[to]) = (line.hashes[from], line.rows[from]);
             }
-            self.len -= 1;
-            return;
+            (line.hashes[SLOTS - 1], line.rows[SLOTS - 1]) = (hash, row);
         }
-        // A search stops at a line with room, so all rows up to there are placed again.
-        for place in self.places(hash) {
-            let line = std::mem::replace(&mut self.lines[place], Line::EMPTY);
-            self.len -= line.len();
-            line.taken().filter(|it| it.1 != row).for_each(|(hash, row)| self.occupy(hash, row));
-            if !line.is_full() {
-                break;
+        self.len -= 1;
+    }
+
+    /// The line and slot of the first row whose search leads through the line at `place`, and beyond it.
+    fn first_past(&self, place: usize) -> Option<(usize, usize)> {
+        let mask = self.lines.len() - 1;
+        for (steps, later) in self.places(place as u32).enumerate().skip(1) {
+            let has_passed = |(hash, _)| later.wrapping_sub(hash as usize) & mask >= steps;
+            let slot = self.lines[later].taken().position(has_passed);
+            if slot.is_some() || !self.lines[later].is_full() {
+                return Some((later, slot?));
             }
         }
-        assert!(self.len < len, "it was inserted");
+        None
     }
 
     #[inline]

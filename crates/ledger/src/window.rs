@@ -118,7 +118,14 @@ impl Window {
     /// Asks for the rows' places in the index, in such close succession that their misses overlap.
     pub fn warm(&self, rows: &[Row]) {
         let places = Vec::from_iter(rows.iter().map(|row| self.hash(row)));
-        places.into_iter().for_each(|(shard, hash)| self.shards[shard].warm(hash));
+        places.into_iter().for_each(|place| self.warm_place(place));
+    }
+
+    /// Up to a third of the lines are full, and a search then goes on to the next.
+    #[inline]
+    fn warm_place(&self, (shard, hash): (usize, u32)) {
+        self.shards[shard].warm(hash);
+        self.shards[shard].warm(hash.wrapping_add(1));
     }
 
     #[inline]
@@ -194,7 +201,7 @@ impl Window {
         for start in rows.clone().step_by(ROWS_AT_ONCE) {
             let group = (start..rows.end).take(ROWS_AT_ONCE);
             places.extend(group.map(|number| (self.hash(self.row(number)), number)));
-            places.iter().for_each(|&((shard, hash), _)| self.shards[shard].warm(hash));
+            places.iter().for_each(|&(place, _)| self.warm_place(place));
             for ((shard, hash), number) in places.drain(..) {
                 self.shards[shard].remove(hash, (number % NUMBERS) as RowNumber);
             }
