@@ -7,7 +7,7 @@ use tidewater_protocol::{
     Batch, BlockResults, Currency, Height, Leg, Outcome, Position, Timestamp, WalletId,
 };
 use tidewater_storage::Error;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::{BatchRecord, Chunk};
 
@@ -36,12 +36,13 @@ impl Signpost {
 
 /// Whoever makes a collision can slow a statement, but no more than by paying the account itself.
 pub(crate) fn hash_of((wallet, currency): (WalletId, Currency)) -> u64 {
-    xxh3_64_with_seed(&wallet.0, xxh3_64_with_seed(&currency.code(), 0)) >> OFFSET_BITS
+    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot_with_seed(0, &currency.code()), &wallet.0)
+        >> OFFSET_BITS
 }
 
 /// A book has one signpost in each cut that added to it, at the cut's first position.
 pub(crate) fn hash_of_book(book: BookNumber) -> u64 {
-    xxh3_64_with_seed(&book.to_le_bytes(), 0) >> OFFSET_BITS
+    XxHash3_64::oneshot_with_seed(0, &book.to_le_bytes()) >> OFFSET_BITS
 }
 
 /// The earliest date and the latest timestamp, of the blocks that are dated before their timestamps (T2).

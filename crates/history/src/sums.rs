@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_storage::Error;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::Pages;
 
@@ -17,7 +17,8 @@ pub(crate) struct Sums(Arc<[(u64, u64)]>);
 
 impl Sums {
     pub fn of(pages: &Pages) -> Result<Self, Error> {
-        let sums = pages.parts().map(|part| part.map(|it| (it.len() as u64, xxh3_64(&it))));
+        let sums =
+            pages.parts().map(|part| part.map(|it| (it.len() as u64, XxHash3_64::oneshot(&it))));
         sums.collect::<Result<_, _>>().map(Self)
     }
 
@@ -25,7 +26,8 @@ impl Sums {
     pub fn parts(&self, pages: &Pages) -> impl Iterator<Item = Result<Bytes, Error>> {
         self.0.iter().scan(0, move |end, &(size_bytes, sum)| {
             let range = std::mem::replace(end, *end + size_bytes)..*end;
-            let same = pages.source.read(range.clone()).ok().filter(|it| xxh3_64(it) == sum);
+            let same =
+                pages.source.read(range.clone()).ok().filter(|it| XxHash3_64::oneshot(it) == sum);
             Some(same.map_or_else(|| pages.read(range), Ok))
         })
     }

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{NetworkId, codec};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::Error;
 use crate::disk::{Disk, WriteMode};
@@ -92,7 +92,8 @@ fn read_label(disk: &dyn Disk) -> Result<Option<Label>, Error> {
         file.read_at(offset as u64, &mut copy).ok()?;
         let (fields, checksum) = copy.split_last_chunk()?;
         let label = Label::deserialize(&mut &*fields).ok()?;
-        (xxh3_64(fields).to_le_bytes() == *checksum && label.magic == MAGIC).then_some(label)
+        (XxHash3_64::oneshot(fields).to_le_bytes() == *checksum && label.magic == MAGIC)
+            .then_some(label)
     };
     match COPY_OFFSETS.into_iter().find_map(read_copy).ok_or(Error::NoIdentity)? {
         label if label.format == FORMAT => Ok(Some(label)),
@@ -111,7 +112,7 @@ fn expect_unused(disk: &dyn Disk) -> Result<Option<Label>, Error> {
 fn encode(label: &Label) -> Vec<u8> {
     let mut copy = codec::encode(label);
     copy.resize(COPY_BYTES - 8, 0);
-    copy.extend(xxh3_64(&copy).to_le_bytes());
+    copy.extend(XxHash3_64::oneshot(&copy).to_le_bytes());
     [&copy[..], &[0; SECTOR_BYTES - COPY_BYTES], &copy].concat()
 }
 

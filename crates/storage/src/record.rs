@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_protocol::{Epoch, Height, codec};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 /// The length of a record's header, its own checksum included.
 pub const HEADER_BYTES: usize = 64;
@@ -137,7 +137,7 @@ impl Seal {
     /// accidents. A batch is also checked against its digest.
     pub fn body_checksum(self, kind: Kind, body: &[u8]) -> u64 {
         match kind {
-            Kind::Batch => xxh3_64(body),
+            Kind::Batch => XxHash3_64::oneshot(body),
             _ => u64::from_le_bytes(self.keyed_hash(body)),
         }
     }

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{BookEntry, Reference};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 const KEY_BYTES: usize = 16;
 const ENTRY_BYTES: usize = 24;
@@ -227,7 +227,7 @@ fn summary_of(segment: &[BookEntry]) -> Vec<u8> {
 
 /// Five bits in one word, so that a test reads one cache line.
 fn filter_bits(key: &Key) -> (usize, u64) {
-    let hash = xxh3_64(key);
+    let hash = XxHash3_64::oneshot(key);
     let bits = (0..5).fold(0, |bits, step| bits | 1 << (hash >> (6 * step) & 63));
     ((hash >> 32) as usize % (FILTER_BYTES / 8), bits)
 }
@@ -240,7 +240,7 @@ fn bytes_of(count: usize) -> usize {
 }
 
 fn checksum(id: u64, offset: usize, block: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    xxh3_64_with_seed(block, id.wrapping_add(offset as u64)).to_le_bytes()
+    XxHash3_64::oneshot_with_seed(id.wrapping_add(offset as u64), block).to_le_bytes()
 }
 
 fn last_up_to(sorted: &[Key], key: &Key) -> Option<usize> {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidewater_protocol::{Digest, Position, codec};
 use tidewater_storage::Error;
 use tidewater_storage::disk::Caching;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::signposts::Span;
 use super::{Archive, GROUP_CUTS, failed, group_folder};
@@ -205,7 +205,7 @@ impl Tree {
         let OpenBlock { first, count, bytes, .. } = std::mem::take(&mut self.open[level]);
         let mut body = [codec::encode(&(level as u8, count)), bytes].concat();
         body.resize(BLOCK_BYTES - size_of::<u64>(), 0);
-        self.unsent.extend(xxh3_64(&body).to_le_bytes());
+        self.unsent.extend(XxHash3_64::oneshot(&body).to_le_bytes());
         self.unsent.extend(body);
         self.blocks += 1;
         (first, self.blocks - 1)
@@ -228,7 +228,7 @@ impl Tree {
 /// A block's level and entries.
 fn decode(block: &[u8], start: Position) -> Option<(u8, Vec<Entry>)> {
     let (checksum, mut body) = block.split_first_chunk()?;
-    (xxh3_64(body).to_le_bytes() == *checksum).then_some(())?;
+    (XxHash3_64::oneshot(body).to_le_bytes() == *checksum).then_some(())?;
     let (level, count) = <(u8, u16)>::deserialize(&mut body).ok()?;
     let (mut entries, mut account, mut position) =
         (Vec::with_capacity(count.into()), 0u64, start.0);

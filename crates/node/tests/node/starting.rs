@@ -97,7 +97,7 @@ fn a_data_folder_of_a_later_format() {
         for copy in label.chunks_mut(512) {
             let (fields, checksum) = copy.split_last_chunk_mut().unwrap();
             fields[8] = 7;
-            *checksum = xxhash_rust::xxh3::xxh3_64(fields).to_le_bytes();
+            *checksum = twox_hash::XxHash3_64::oneshot(fields).to_le_bytes();
         }
         fs::write(path, label).unwrap();
     });

@@ -59,7 +59,7 @@ fn a_folder_that_is_in_use_or_not_ours_is_refused_untouched() {
 
     let mut open_in_format = |format| {
         label[8] = format;
-        let checksum = xxhash_rust::xxh3::xxh3_64(&label[..504]);
+        let checksum = twox_hash::XxHash3_64::oneshot(&label[..504]);
         label[504..512].copy_from_slice(&checksum.to_le_bytes());
         std::fs::write(&identity_file, &label).unwrap();
         open_as(path, IDENTITY)

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use borsh::BorshDeserialize;
 use tidewater_protocol::{CertifiedHandover, NetworkId, codec};
 use tidewater_storage as storage;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::record::FolderKey;
 use crate::error::{Error, In};
@@ -46,7 +46,7 @@ struct Identity {
 impl Identity {
     fn decode(copy: &[u8]) -> Option<Self> {
         let (mut fields, checksum) = copy.split_last_chunk()?;
-        let is_intact = xxh3_64(fields).to_le_bytes() == *checksum;
+        let is_intact = XxHash3_64::oneshot(fields).to_le_bytes() == *checksum;
         Self::deserialize(&mut fields).ok().filter(|it| is_intact && it.magic == *b"TIDEWATR")
     }
 }

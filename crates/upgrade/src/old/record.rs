@@ -5,7 +5,7 @@
 
 use borsh::BorshDeserialize;
 use tidewater_protocol::{BatchDigest, Epoch, Height};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 const HEADER_BYTES: usize = 64;
 const LAST_KIND: u8 = 18;
@@ -121,7 +121,7 @@ impl FileKey {
         let Header { key, padding_bytes, body_bytes, body_checksum, .. } =
             Header::try_from_slice(fields).ok()?;
         let checksum = |body| match key.is(Kind::Batch) {
-            true => xxh3_64(body).to_le_bytes(),
+            true => XxHash3_64::oneshot(body).to_le_bytes(),
             false => self.checksum(body),
         };
         let body = rest.get(..body_bytes as usize).filter(|body| checksum(body) == body_checksum);
