@@ -14,7 +14,7 @@
 //! | `decode`, `roots` | find points from their encodings |
 //! | `sum` | adds up their multiples |
 //! | `point`, `field` | the curve's formulas, on one point in each lane |
-//! | `backend` | arithmetic modulo 2^255 − 19, for AVX-512 IFMA and for AVX2 |
+//! | `backend` | arithmetic modulo 2^255 − 19, for AVX-512 IFMA and for AVX2 with FMA |
 //! | `number` | the same numbers one at a time, to read and compare them |
 
 #![cfg_attr(not(target_arch = "x86_64"), allow(unused, reason = "there is no backend"))]

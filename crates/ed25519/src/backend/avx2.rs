@@ -1,40 +1,48 @@
-//! Four lanes of ten limbs, of 26 and 25 bits in turn, for AVX2 with its 32-bit multiplier.
+//! Four lanes of five 51-bit limbs, for AVX2 with its fused multiply-add.
 //!
-//! A carried limb is over its width by less than 2^19. A column of a product is then below
-//! 127 × 2^52, and a limb times 19 still fits the multiplier.
+//! The integer multiplier has only 32 bits, and needs a hundred products. A double holds a whole
+//! limb, and two fused operations give both halves of a product exactly, so 25 will do.
+//!
+//! A carried limb is below 2^51 + 2^44. A low half is then within 2^50 of zero, a high half is below
+//! 1.02 × 2^51, and a folded column with its bias is positive and below 2^59.
 
-use std::arch::x86_64::__m256i as Vector;
-use std::hint::black_box;
+use std::arch::x86_64::{__m256d as Doubles, __m256i as Vector};
 
 use bytemuck::{cast, cast_mut, cast_ref};
 use seq_macro::seq;
 
-use super::{Backend, MAX_LANES, Row};
+use super::{BIAS, Backend, LIMB_MASK, MAX_LANES, Row};
 use crate::number::Number;
 
 pulp::simd_type! {
     pub(crate) struct Avx2 {
         base: "avx2",
+        doubles: "avx",
+        fused: "fma",
     }
 }
 
-const EVEN_MASK: u64 = (1 << 26) - 1;
-const ODD_MASK: u64 = (1 << 25) - 1;
+/// A limb plus this has the limb as its lowest bits.
+const WHOLE: f64 = (1_u64 << 52) as f64;
+/// A product plus this is rounded to a multiple of 2^51, and has that high half as its lowest bits.
+const HIGH: f64 = (1_u128 << 103) as f64;
+/// The same as [`WHOLE`] for a low half, which may be negative.
+const LOW: f64 = (3_u64 << 51) as f64;
 
-/// A limb of 2^35 × p.
-const fn bias(limb: usize) -> u64 {
-    let limb_of_p = match limb {
-        0 => EVEN_MASK - 18,
-        _ if limb.is_multiple_of(2) => EVEN_MASK,
-        _ => ODD_MASK,
-    };
-    limb_of_p << 35
+/// What takes the bits of [`HIGH`] and [`LOW`] out of a folded column again, and adds a limb of 2^6 × p.
+const fn correction(limb: usize) -> u64 {
+    const fn surplus(column: usize) -> u64 {
+        let lows = 5_usize.saturating_sub(column.abs_diff(4)) as u64;
+        let highs = 5_usize.saturating_sub(column.abs_diff(5)) as u64;
+        LOW.to_bits().wrapping_mul(lows).wrapping_add(HIGH.to_bits().wrapping_mul(highs))
+    }
+    (BIAS[limb] >> 4).wrapping_sub(surplus(limb)).wrapping_sub(surplus(limb + 5).wrapping_mul(19))
 }
 
 impl Avx2 {
     #[inline(always)]
     fn splat(self, word: u64) -> Vector {
-        cast([word; 4])
+        self.doubles._mm256_set1_epi64x(word.cast_signed())
     }
 
     #[inline(always)]
@@ -43,44 +51,40 @@ impl Avx2 {
     }
 
     #[inline(always)]
-    fn times(self, left: Vector, right: Vector) -> Vector {
-        self.base._mm256_mul_epu32(left, right)
+    fn as_doubles(self, limbs: [Vector; 5]) -> [Doubles; 5] {
+        let doubles = self.doubles;
+        seq!(I in 0..5 { [#({
+            let shifted = self.base._mm256_or_si256(limbs[I], self.splat(WHOLE.to_bits()));
+            doubles._mm256_sub_pd(doubles._mm256_castsi256_pd(shifted), doubles._mm256_set1_pd(WHOLE))
+        },)*] })
     }
 
-    /// What limbs `i` and `j` add to column `i + j`, modulo ten. Two odd limbs lie half a bit
-    /// too high each, and 2^255 is 19.
+    /// Adds the low half of a product to its `column`, and the high half to the next. Only the first
+    /// step rounds, and the last one finds exactly what that has left out.
     #[inline(always)]
-    fn term(self, (i, mut left): (usize, Vector), (j, mut right): (usize, Vector)) -> Vector {
-        if i % 2 == 1 && j % 2 == 1 {
-            left = self.plus(left, left);
-        }
-        if i + j >= 10 {
-            right = self.times(right, self.splat(19));
-        }
-        self.times(left, right)
+    fn add_product(self, columns: &mut [Vector; 10], column: usize, left: Doubles, right: Doubles) {
+        // With `cast` in place of these intrinsics, a debug build takes many minutes.
+        let doubles = self.doubles;
+        let high = self.fused._mm256_fmadd_pd(left, right, doubles._mm256_set1_pd(HIGH));
+        let without_high = doubles._mm256_sub_pd(doubles._mm256_set1_pd(HIGH + LOW), high);
+        let low = self.fused._mm256_fmadd_pd(left, right, without_high);
+        columns[column] = self.plus(columns[column], doubles._mm256_castpd_si256(low));
+        columns[column + 1] = self.plus(columns[column + 1], doubles._mm256_castpd_si256(high));
     }
 
-    /// The bits that belong in this limb, and the rest.
+    /// Brings the upper five columns down, since 2^255 is 19.
     #[inline(always)]
-    fn split(self, limb: usize, word: Vector) -> (Vector, Vector) {
-        let (mask, over) = if limb.is_multiple_of(2) {
-            (EVEN_MASK, self.base._mm256_srli_epi64::<26>(word))
-        } else {
-            (ODD_MASK, self.base._mm256_srli_epi64::<25>(word))
-        };
-        (self.base._mm256_and_si256(word, self.splat(mask)), over)
+    fn fold(self, columns: [Vector; 10]) -> [Vector; 5] {
+        seq!(K in 0..5 { [#({
+            let corrected = self.plus(columns[K], self.splat(const { correction(K) }));
+            self.plus(corrected, self.times_19(columns[K + 5]))
+        },)*] })
     }
 
     #[inline(always)]
-    fn carry_from(self, limb: usize, limbs: &mut [Vector; 10]) {
-        let (kept, mut over) = self.split(limb, limbs[limb]);
-        if limb == 9 {
-            // Too wide for the multiplier.
-            let sixteen_times = self.base._mm256_slli_epi64::<4>(over);
-            over = self.plus(self.plus(over, self.plus(over, over)), sixteen_times);
-        }
-        limbs[limb] = kept;
-        limbs[(limb + 1) % 10] = self.plus(limbs[(limb + 1) % 10], over);
+    fn times_19(self, once: Vector) -> Vector {
+        let sixteen_times = self.base._mm256_slli_epi64::<4>(once);
+        self.plus(self.plus(once, self.plus(once, once)), sixteen_times)
     }
 
     #[inline(always)]
@@ -100,7 +104,7 @@ impl Avx2 {
 impl Backend for Avx2 {
     const LANES: usize = 4;
 
-    type Limbs = [Vector; 10];
+    type Limbs = [Vector; 5];
 
     #[inline(always)]
     fn run<T>(self, work: impl FnOnce() -> T) -> T {
@@ -109,59 +113,58 @@ impl Backend for Avx2 {
 
     #[inline(always)]
     fn add(self, left: Self::Limbs, right: Self::Limbs) -> Self::Limbs {
-        seq!(I in 0..10 { [#(self.plus(left[I], right[I]),)*] })
+        seq!(I in 0..5 { [#(self.plus(left[I], right[I]),)*] })
     }
 
     #[inline(always)]
     fn subtract(self, left: Self::Limbs, right: Self::Limbs) -> Self::Limbs {
-        seq!(I in 0..10 {
-            [#(self.base._mm256_sub_epi64(self.plus(left[I], self.splat(bias(I))), right[I]),)*]
+        seq!(I in 0..5 {
+            [#(self.base._mm256_sub_epi64(self.plus(left[I], self.splat(BIAS[I])), right[I]),)*]
         })
     }
 
     #[inline(always)]
     fn multiply(self, left: Self::Limbs, right: Self::Limbs) -> Self::Limbs {
+        let (left, right) = (self.as_doubles(left), self.as_doubles(right));
         let mut columns = [self.splat(0); 10];
-        seq!(J in 0..10 { seq!(I in 0..10 {
-            let term = self.term((I, left[I]), (J, right[J]));
-            columns[(I + J) % 10] = self.plus(columns[(I + J) % 10], term);
+        seq!(I in 0..5 { seq!(J in 0..5 {
+            self.add_product(&mut columns, I + J, left[I], right[J]);
         }); });
-        columns
+        self.fold(columns)
     }
 
+    /// A product of two different limbs counts twice.
     #[inline(always)]
     fn square(self, limbs: Self::Limbs) -> Self::Limbs {
-        let (mut columns, doubled) = ([self.splat(0); 10], self.add(limbs, limbs));
-        seq!(J in 0..10 { seq!(I in 0..=J {
-            let term = self.term((I, if I == J { limbs[I] } else { doubled[I] }), (J, limbs[J]));
-            columns[(I + J) % 10] = self.plus(columns[(I + J) % 10], term);
+        let (limbs, mut columns) = (self.as_doubles(limbs), [self.splat(0); 10]);
+        seq!(I in 0..5 { seq!(J in 0..I {
+            self.add_product(&mut columns, I + J, limbs[I], limbs[J]);
         }); });
-        columns
+        seq!(K in 1..9 { columns[K] = self.plus(columns[K], columns[K]); });
+        seq!(I in 0..5 { self.add_product(&mut columns, I + I, limbs[I], limbs[I]); });
+        self.fold(columns)
     }
 
-    /// Two chains that do not wait for each other. Each ends in the limb after the other's first.
     #[inline(always)]
-    fn carry(self, mut limbs: Self::Limbs) -> Self::Limbs {
-        seq!(STEP in 0..6 {
-            self.carry_from(STEP, &mut limbs);
-            self.carry_from((STEP + 5) % 10, &mut limbs);
-        });
-        // A compiler that knows these to be narrow drops the hint that they are, forgets why, and
-        // then multiplies all 64 bits in three steps.
-        black_box(limbs)
+    fn carry(self, limbs: Self::Limbs) -> Self::Limbs {
+        let mask = self.splat(LIMB_MASK);
+        let kept = seq!(I in 0..5 { [#(self.base._mm256_and_si256(limbs[I], mask),)*] });
+        let over = seq!(I in 0..5 { [#(self.base._mm256_srli_epi64::<51>(limbs[I]),)*] });
+        let first = self.plus(kept[0], self.base._mm256_mul_epu32(over[4], self.splat(19)));
+        seq!(I in 1..5 { [first, #(self.plus(kept[I], over[I - 1]),)*] })
     }
 
     #[inline(always)]
     fn lane(limbs: &Self::Limbs, lane: usize) -> Number {
-        let words: &[[[u64; 4]; 2]; 5] = cast_ref(limbs);
-        Number(words.each_ref().map(|[even, odd]| even[lane] + (odd[lane] << 26)))
+        let words: &[[u64; 4]; 5] = cast_ref(limbs);
+        Number(std::array::from_fn(|limb| words[limb][lane]))
     }
 
     #[inline(always)]
     fn set_lane(limbs: &mut Self::Limbs, lane: usize, number: Number) {
-        let words: &mut [[[u64; 4]; 2]; 5] = cast_mut(limbs);
-        for ([even, odd], limb) in words.iter_mut().zip(number.0) {
-            (even[lane], odd[lane]) = (limb & EVEN_MASK, limb >> 26);
+        let words: &mut [[u64; 4]; 5] = cast_mut(limbs);
+        for (lanes, limb) in words.iter_mut().zip(number.0) {
+            lanes[lane] = limb;
         }
     }
 
@@ -170,6 +173,6 @@ impl Backend for Avx2 {
         let [a, b, c, d]: [[Vector; 4]; 4] = seq!(I in 0..4 { [#(cast(rows[I].0),)*] });
         let words: [Vector; 16] =
             cast(seq!(I in 0..4 { [#(self.transpose([a[I], b[I], c[I], d[I]]),)*] }));
-        cast(seq!(I in 0..15 { [#(<[Vector; 2]>::from(self.split(0, words[I])),)*] }))
+        cast(*words.first_chunk::<15>().expect("a row has one word to spare"))
     }
 }

@@ -8,7 +8,7 @@ use std::arch::x86_64::__m512i as Vector;
 use bytemuck::{cast, cast_mut, cast_ref};
 use seq_macro::seq;
 
-use super::{Backend, MAX_LANES, Row};
+use super::{BIAS, Backend, LIMB_MASK, MAX_LANES, Row};
 use crate::number::Number;
 
 pulp::simd_type! {
@@ -17,11 +17,6 @@ pulp::simd_type! {
         multiplier: "avx512ifma",
     }
 }
-
-const LIMB_MASK: u64 = (1 << 51) - 1;
-/// 2^10 × p.
-const BIAS: [u64; 5] =
-    [(LIMB_MASK - 18) << 10, LIMB_MASK << 10, LIMB_MASK << 10, LIMB_MASK << 10, LIMB_MASK << 10];
 
 impl Ifma {
     #[inline(always)]

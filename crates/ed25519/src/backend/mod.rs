@@ -28,6 +28,11 @@ use crate::number::Number;
 /// No backend has more lanes.
 pub(crate) const MAX_LANES: usize = 8;
 
+const LIMB_MASK: u64 = (1 << 51) - 1;
+/// 2^10 × p.
+const BIAS: [u64; 5] =
+    [(LIMB_MASK - 18) << 10, LIMB_MASK << 10, LIMB_MASK << 10, LIMB_MASK << 10, LIMB_MASK << 10];
+
 /// Three numbers, padded to two whole cache lines.
 #[derive(Clone, Copy)]
 #[repr(align(64))]

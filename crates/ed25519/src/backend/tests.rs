@@ -124,7 +124,7 @@ fn check_bounds<B: Backend>(backend: B, widths_bits: &[u32], excess: u64) {
 #[test]
 fn no_limb_overflows_at_any_corner_of_the_documented_bounds() {
     Ifma::try_new().into_iter().for_each(|it| check_bounds(it, &[51; 5], 1 << 44));
-    Avx2::try_new().into_iter().for_each(|it| check_bounds(it, &[26, 25].repeat(5), 1 << 19));
+    Avx2::try_new().into_iter().for_each(|it| check_bounds(it, &[51; 5], 1 << 44));
 }
 
 #[test]
