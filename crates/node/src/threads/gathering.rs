@@ -10,9 +10,9 @@ use tidewater_protocol::Committee;
 
 /// For each lane, in a block interval, which is longer on small machines. A transfer waits for the
 /// control lane four times, and for the batches' once.
-const POLLS_PER_BLOCK: [u32; 3] = [64, 20, 64];
+const POLLS_PER_BLOCK: [u32; 3] = [32, 10, 64];
 
-/// Between two looks at each lane's sockets: for 100 validators, 1.25 ms, and 4 ms for batches.
+/// Between two looks at each lane's sockets: for 100 validators, 2.5 ms, and 8 ms for batches.
 pub(super) fn poll_gaps(committee: &Committee) -> [Duration; 3] {
     let interval = committee.parameters().block_interval() * weight(committee.size()).min(1);
     POLLS_PER_BLOCK.map(|polls| interval / polls)
