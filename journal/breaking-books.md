@@ -97,6 +97,85 @@ We read the changed tests of the command, the connector, the Rust client and Pyt
 | Java's `norDoRivalsBothPayAnyOtherTwoForms` | **Weaker.** It forbade `RJCT` for a form of a payment in flight, and now expects it: the second limit above. |
 | Java's other changes | As strict. Where two race, the other one now wins, and the sum is checked. |
 
+## The second attack
+
+Another tester, who had written none of the code, began with what the first had not tried, and then attacked each fix.
+
+**No wallet paid a key twice. Four more ways led to a false final "no", and all four are mended.** The hour after the last fix is not complete: storms ran for about 40 minutes on builds that had every fix.
+
+### What was new in the storms
+
+- The lab's liars on real processes: 15 kinds, at one of four validators or two of seven. Also its full disks, slow disks and wrong clocks.
+- A wallet with a policy of two among three keys, which changed under load. It paid, held and settled with any approvers, also through drafts.
+- Keys in SoftHSM, behind a script that failed, waited or gave rubbish. Later that script stayed running.
+- A Rust outbox in a process of its own, a webhook that failed one call in seven, and coded history.
+- Clients whose disks were full, and whose clocks were wrong by 3 s to two days.
+- Accepted losses under load. Each rejection or cancellation had to hold through them, and from 44a200a4 on each conflict too.
+- Private reads, and connectors without a validator. Proxies also lied in surveys.
+
+Up to four networks shared three cores of a busy machine. So the rates were low, about 40 answers a second in each.
+
+| builds | storms | of them | answers | keys paid | wrong |
+|---|--:|---|--:|--:|---|
+| before the fix of books-14 | 5 | 2 with liars; 5 losses; an upgrade from 0ee91255, and one from 5a038357 | 43,997 | 20,005 | none (e) |
+| between the fixes | 5 | 1 with liars; 17 losses; an upgrade from 0ee91255 | 77,796 | 29,560 | conflict-1, four times, before its fix; (f) |
+| with every fix | 9 | 4 with liars; 10 losses; an upgrade from 0ee91255, and three from 5a038357 | 124,324 | 50,456 | none (g) |
+
+- (e) One reader of a feed kept void movements. We put that down to a race among our own readers, and it did not come again once they took turns.
+- (f) A connector went on asking for a rewind for some seconds after it was made. Our receiver took its movements back a second time, and so lacked four. The second rewind is refused, so take movements back only once.
+- (g) One false alarm: our judge took an old connector's `no_hold` for a used key.
+
+Ten more storms gave four gateways every form of the same debts: with and without each id, late, invalid, and under other names. They had 14,150 answers, 33 losses, wrong `other_wallets`, and 14 jumps of the ledger's time past a notice.
+One found the fourth fault below. The three on builds with every fix, with 4,000 answers, found nothing.
+
+### The faults
+
+| name | what happened | found by |
+|---|---|---|
+| [conflict-1](bugs/conflict-1-a-conflict-that-a-loss-undid.md) | An order that had heard "conflict" was paid after a loss. | reading |
+| its remainder | `hold` finds a conflict over `--expires-in` outside the outbox, and did not keep it. | reading the fix |
+| [twins-1](bugs/twins-1-rejections-of-paid-debts.md) | The gateway rejected invalid copies of paid debts, in four forms. | reading the fix of books-15 |
+| its second half | A loss between a rejection and its marks let the twin be paid. | a storm |
+| a false sentence | `submit` said "another transfer has paid this reference" of a cancelled one. Its exit code was right. | a storm's output |
+
+Each had a script that failed before its fix. All but the last were run again afterwards, and held. The storms showed the new sentence.
+
+These held too:
+
+- A loss that undid a handover and left out a member who had it, under four running programs.
+- One member that accepted a loss without need.
+- Seizures: repeats, a race of six, a cancellation, and the seized wallet's own payment under the same reference.
+- A feed without a validator that had 140,000 credits to catch up with, through three kills and a handover.
+
+**A stated answer that can mislead.** A repeat of a paid transaction gets `RJCT` with `AM05` if its `EndToEndId` has become `NOTPROVIDED`, or if it has no UETR and has gained a date. The gateway's page counts those as differences.
+
+### The connector in operation
+
+| trial | result |
+|---|---|
+| A failover that loses commits, with a silent old primary; a read-only database; a frozen twin | All 1,744 payments reached the feed and the webhook. The lost watch was put back. |
+| Four settings of a pooler in transaction or statement mode | Each was refused at the start. |
+| 600 dead callers of five kinds, with 512 open files | Payments went on. Those that sent 300 calls each and read nothing held one up for 8 s. |
+| PgBouncer with 2 or 4 sessions | The connector used up its 100 client connections. |
+| A start behind PgBouncer while PostgreSQL is down | It exited. |
+| A signer that hangs, and callers that wait 10 s | No metric showed a failure. |
+| PgBouncer is reloaded in transaction mode | **The connector aborts. That is still open.** |
+
+The three before the last have been mended since, and we did not run them again. SIGTERM also cuts the calls that are open, and `/ready` can point to a `/v1/status` that says 200.
+
+### The tests that changed
+
+We read each change, and ran none of these tests.
+
+| tests | verdict |
+|---|---|
+| `norDoRivalsBothPayAnyOtherTwoForms` | As strict as at 5a038357 again: one side's six forms are all `PDNG`, and the sum is exact. |
+| `whatWasRejectedIsPaidOnlyWithAnIdThatReplacesOneOfItsOwn` | Stricter than the test that it replaces. |
+| Two cases of `GatewayTest`, which now expect `PDNG` for invalid copies | As strict about money, and none may be `ACSC`. A sound conflict must still be `RJCT`. |
+| `ask` in the node's tests, which takes unwitnessed handovers | As strict. Only two tests read handovers through it, each from a lone member. Those that expect 503 use plain HTTP. |
+| `b5_an_amendment_that_shortens_the_window_ends_no_key_before_an_earlier_head`, and the book after a loss | As strict. They bind the same heads to the new epoch, and keep their assertions. |
+
 ## Not tried
 
-We did not try the lab's lying validators, more than four validators, policies under load, a real HSM, webhooks, coded history, a full disk, or an upgrade from 0ee91255.
+Neither attack tried a hardware HSM, more than seven validators, or a wide-area network. The second did not try returns, exchanges or a horizon under load, nor `--drop-incomplete`. Its gateway of 0ee91255 only rejected, since that pays nothing but exchanges.
+It did not try sponsors' credentials, `--keep` or the treasurer's calls, which came at its end. Its Rust outbox stayed at fd326973, while the command and the connector were the newest.
