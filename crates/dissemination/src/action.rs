@@ -49,6 +49,8 @@ pub enum Action {
     /// This batch is synced to our disk, and checked unless we are excused. That stays true until
     /// it expires, so ordering may state it (D7).
     Vouch(BatchHeader),
+    /// This batch is synced, but was committed first. That still shows how slow we are (L11).
+    StoredLate(BatchHeader),
     /// Our bundle is ready to be ordered.
     Certified(Verified<BundleCertificate>),
 }

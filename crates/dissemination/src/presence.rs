@@ -19,6 +19,8 @@ pub(crate) struct Presence {
     round_trips: Vec<Option<Duration>>,
     /// They count as dead, however much they send.
     banned: SignerSet,
+    /// By their own word (L12). We may be one of them.
+    pub slow: SignerSet,
     live_validators: usize,
     recount_at: Uptime,
     has_heard_a_period: bool,
@@ -34,6 +36,7 @@ impl Presence {
             live_until: vec![Uptime(0); committee_size],
             round_trips: vec![None; committee_size],
             banned: SignerSet::default(),
+            slow: SignerSet::default(),
             live_validators: committee_size,
             recount_at: Uptime(0),
             has_heard_a_period: false,
@@ -70,6 +73,10 @@ impl Presence {
 
     pub fn is_live(&self, now: Uptime, peer: ValidatorIndex) -> bool {
         now < self.live_until[peer.as_usize()]
+    }
+
+    pub fn is_slow(&self, member: ValidatorIndex) -> bool {
+        self.slow.contains(member)
     }
 
     /// Those last heard well before all of a quorum were. Under load everyone votes in each

@@ -1,37 +1,71 @@
-//! How long this validator takes to vouch for a batch, beyond the time on the wire (L11).
+//! How long this validator takes to vouch for a batch, beyond the time on the wire (L11), and
+//! which members take far longer than most (L12).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_protocol::ValidatorIndex;
 
-/// What each author's last batch took here since the last ping.
+/// A member is slow if it takes this much longer than twice the median member. A shorter difference
+/// is not worth a client's way to another.
+const SLOW_MARGIN: Duration = Duration::from_millis(20);
+/// An average covers about this many pings. A member that is spared work becomes quick, and must not
+/// get it all back at once.
+const AVERAGED_PINGS: u32 = 10;
+
+/// What each author's batches took here since the last ping.
 #[derive(Debug, Default)]
-pub(crate) struct Delays(BTreeMap<ValidatorIndex, Sample>);
+pub(crate) struct Delays(BTreeMap<ValidatorIndex, Samples>);
 
 #[derive(Debug, Default)]
-struct Sample {
-    delay: Duration,
-    was_checked: bool,
+struct Samples {
+    sum: Duration,
+    count: u32,
+    were_checked: bool,
 }
 
 impl Delays {
-    /// A batch that needed no check says nothing of the queue for checks, so it replaces none that did.
+    /// A batch that needed no check says nothing of the queue for checks, so it counts only if none did.
     pub fn note(&mut self, author: ValidatorIndex, delay: Duration, was_checked: bool) {
-        let last = self.0.entry(author).or_default();
-        if was_checked || !last.was_checked {
-            *last = Sample { delay, was_checked };
+        let samples = self.0.entry(author).or_default();
+        if was_checked && !samples.were_checked {
+            *samples = Samples { were_checked: true, ..Samples::default() };
+        }
+        if was_checked == samples.were_checked {
+            (samples.sum, samples.count) = (samples.sum + delay, samples.count + 1);
         }
     }
 
     /// Our delay, if enough authors have shown it. The next one is measured afresh.
     pub fn take(&mut self, one_honest: usize) -> Option<Duration> {
-        reached_by(one_honest, std::mem::take(&mut self.0).into_values().map(|it| it.delay))
+        let means = std::mem::take(&mut self.0).into_values().map(|it| it.sum / it.count);
+        reached_by(one_honest, means)
     }
 }
 
+/// Of a member's recent delays, if it has ever had one. A ping without a delay counts as zero.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Average(pub Option<Duration>);
+
+impl Average {
+    pub fn on_ping(&mut self) {
+        self.0 = self.0.map(|average| average - average / AVERAGED_PINGS);
+    }
+
+    pub fn on_delay(&mut self, delay: Duration) {
+        self.0 = Some(self.0.map_or(delay, |average| average + delay / AVERAGED_PINGS));
+    }
+}
+
+/// L12: a member with a higher average than this is slow. So under half are, whatever anyone says.
+pub(crate) fn slow_above(averages: impl Iterator<Item = Duration>) -> Duration {
+    let averages = Vec::from_iter(averages);
+    let median = reached_by(averages.len().div_ceil(2).max(1), averages.into_iter());
+    median.map_or(Duration::MAX, |median| 2 * median + SLOW_MARGIN)
+}
+
 /// The longest time that `count` of `times` reach. With f+1, liars cannot raise it above all honest ones.
-pub(crate) fn reached_by(count: usize, times: impl Iterator<Item = Duration>) -> Option<Duration> {
+fn reached_by(count: usize, times: impl Iterator<Item = Duration>) -> Option<Duration> {
     let mut times = Vec::from_iter(times);
     times.sort_unstable();
     times.into_iter().nth_back(count - 1)

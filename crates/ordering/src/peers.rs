@@ -10,7 +10,7 @@ use tidewater_protocol::{
     BatchHeader, Committee, Now, Recipients, SignerSet, Timestamp, Uptime, ValidatorIndex,
 };
 
-use crate::delay::{Delays, reached_by};
+use crate::delay::{Average, Delays, slow_above};
 use crate::lag::Lag;
 use crate::outbox::Outbox;
 use crate::{Message, Pong};
@@ -56,9 +56,7 @@ struct Heard {
     ages_us: Option<[i64; 3]>,
     /// The delay that followed the last (L11).
     delay: Option<Duration>,
-    /// What is left of earlier ones. A slow checker is quick once all spare it, and they must not
-    /// all name it again at once.
-    former_delay: Duration,
+    average: Average,
 }
 
 impl Heard {
@@ -92,7 +90,8 @@ pub(crate) struct Peers {
     delays: Delays,
     /// As of the last ping.
     own_delay: Option<Duration>,
-    /// By how much that was over twice the delay of f+1 peers.
+    own_average: Average,
+    /// By how much that made us slow (L12).
     excess_delay: Duration,
     /// At most how far any live peer's clock is behind ours, as of the last ping.
     slowest_clock_lag: Option<Duration>,
@@ -121,6 +120,7 @@ impl Peers {
             heard: vec![Heard::default(); committee.size()],
             delays: Delays::default(),
             own_delay: None,
+            own_average: Average::default(),
             excess_delay: Duration::ZERO,
             slowest_clock_lag: None,
             one_honest: committee.one_honest(),
@@ -153,9 +153,10 @@ impl Peers {
             self.pings.push_back(now);
             out.send(Recipients::All, Message::Ping(now.ledger));
             self.own_delay = self.delays.take(self.one_honest);
-            let both = self.own_delay.zip(self.peers_delay(now.uptime));
-            self.excess_delay =
-                both.map_or(Duration::ZERO, |(own, theirs)| own.saturating_sub(2 * theirs));
+            self.own_average.on_ping();
+            self.own_delay.into_iter().for_each(|delay| self.own_average.on_delay(delay));
+            let own_average = self.own_average.0.unwrap_or_default();
+            self.excess_delay = own_average.saturating_sub(self.slow_above(now.uptime));
             if let Some(delay_us) = self.own_delay.and_then(|it| it.as_micros().try_into().ok()) {
                 out.send(Recipients::All, Message::Delay(delay_us));
             }
@@ -189,11 +190,16 @@ impl Peers {
         let newest = now.0.wrapping_sub(sent_at.0).cast_signed();
         let [last, older, _] = heard.ages_us.unwrap_or([newest; 3]);
         heard.ages_us = Some([newest, last, older]);
-        heard.former_delay = heard.former_delay.max(heard.delay.take().unwrap_or_default()) / 2;
+        heard.delay = None;
+        heard.average.on_ping();
     }
 
     pub fn on_delay(&mut self, peer: ValidatorIndex, delay_us: u32) {
-        self.heard[peer.as_usize()].delay = Some(Duration::from_micros(delay_us.into()));
+        let delay = Duration::from_micros(delay_us.into());
+        let (memory, heard) = (self.memory(), &mut self.heard[peer.as_usize()]);
+        if heard.delay.replace(delay).is_none() {
+            heard.average.on_delay(delay.min(memory));
+        }
     }
 
     pub fn on_vouched(&mut self, header: &BatchHeader, me: ValidatorIndex, now: Timestamp) {
@@ -216,16 +222,21 @@ impl Peers {
         delays.get(self.quorum - 1).copied().flatten().max(self.own_delay).unwrap_or_default()
     }
 
-    pub fn excess_delay(&self) -> Duration {
-        self.excess_delay
+    /// L12: the members that take far longer than most to vouch, or have lately done so.
+    pub fn slow_members(&self, me: ValidatorIndex, now: Uptime) -> SignerSet {
+        let limit = self.slow_above(now);
+        let averages = self.average_delays(now).chain(self.own_average.0.map(|own| (me, own)));
+        averages.filter(|&(_, average)| average > limit).map(|(member, _)| member).collect()
     }
 
-    fn peers_delay(&self, now: Uptime) -> Option<Duration> {
+    fn slow_above(&self, now: Uptime) -> Duration {
+        slow_above(self.average_delays(now).map(|(_, average)| average).chain(self.own_average.0))
+    }
+
+    /// Of the peers that answer pings.
+    pub fn average_delays(&self, now: Uptime) -> impl Iterator<Item = (ValidatorIndex, Duration)> {
         let heard = (0..).map(ValidatorIndex).zip(&self.heard);
-        reached_by(
-            self.one_honest,
-            heard.filter_map(|(peer, it)| self.live(peer, now).and(it.delay)),
-        )
+        heard.filter_map(move |(peer, it)| Some((peer, self.live(peer, now).and(it.average.0)?)))
     }
 
     /// At most how far a peer's clock is behind ours, by its own word.
@@ -322,7 +333,7 @@ impl Peers {
     ) -> impl Iterator<Item = (Duration, ValidatorIndex)> {
         (0..).map(ValidatorIndex).zip(&self.heard).filter_map(move |(peer, heard)| {
             let known = self.live(peer, now)?;
-            let delay = heard.delay.unwrap_or(usual).max(heard.former_delay);
+            let delay = heard.average.0.unwrap_or(usual);
             Some(((known.sorted()[0] + known.to_leader?) / 2 + delay, peer))
         })
     }

@@ -4,6 +4,9 @@
 //! were not excused. The choice decides only how much work the committee does,
 //! and whether the batch gets its certificate.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use tidewater_protocol::{BatchHeader, Committee, Excused, SignerSet, Uptime, ValidatorIndex};
 
 use crate::action::Step;
@@ -19,8 +22,10 @@ pub(crate) struct Checkers {
     pub leader: Option<ValidatorIndex>,
     /// The order in which statements on our batches reach the leader, by the signers' own account.
     pub ranking: Vec<ValidatorIndex>,
-    /// The quickest of those on whose word our last batch was ordered.
-    prompt: Vec<ValidatorIndex>,
+    /// Each member's average delay, by its own word (L11).
+    pub delays: BTreeMap<ValidatorIndex, Duration>,
+    /// Those on whose word our last batch was ordered.
+    prompt: SignerSet,
     prompt_until: Uptime,
     cautious_until: Uptime,
     /// Where the next choice begins, so that the work goes round.
@@ -28,21 +33,8 @@ pub(crate) struct Checkers {
 }
 
 impl Checkers {
-    /// Any signer may have been excused, so having signed does not show that it checks quickly. And
-    /// any may lie about its delay, so its rank does not show that it signs. It takes both.
-    pub fn answered(&mut self, step: &Step, committee: &Committee, signers: &SignerSet) {
-        let mut prompt = signers.clone();
-        prompt.remove(step.limits.me);
-        let quick_count =
-            committee.quorum().min(self.ranking.len().saturating_sub(slowest_count(committee)));
-        for &slow in self.ranking.iter().skip(quick_count).rev() {
-            // One more than is named, so that the leader can be spared.
-            if prompt.len() > named_peers(committee) + 1 {
-                prompt.remove(slow);
-            }
-        }
-        self.prompt = prompt.iter().collect();
-        self.prompt_until = step.now + step.limits.timely_within();
+    pub fn answered(&mut self, step: &Step, signers: SignerSet) {
+        (self.prompt, self.prompt_until) = (signers, step.now + step.limits.timely_within());
     }
 
     /// Checkers have fallen silent. Liars can do that whenever they are named, so for a while we
@@ -79,76 +71,63 @@ impl Checkers {
         now < self.cautious_until
     }
 
+    /// Names a few checkers for a batch, unless we rely on none. Caution could not spare more than f slow
+    /// members, and so many leave few liars among the rest.
     pub fn choose(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Excused {
         self.start = self.start.wrapping_add(1);
-        let silent = presence.silent();
-        self.prompt.retain(|&peer| !silent.contains(peer));
-        let are_enough = self.prompt.len() >= named_peers(committee);
-        if are_enough && step.now < self.prompt_until && !self.is_cautious(step.now) {
-            self.all_but_a_few(step, committee)
-        } else {
-            self.no_more_than_any_quorum_can_spare(step, committee, presence)
+        presence.silent().iter().for_each(|peer| _ = self.prompt.remove(peer));
+        let mut prompt = self.quickest_first(step, |peer| self.prompt.contains(peer));
+        let is_cautious =
+            self.is_cautious(step.now) && presence.slow.len() <= committee.max_faulty();
+        if is_cautious || prompt.len() < named_peers(committee) || self.prompt_until <= step.now {
+            return self.choose_for_any_quorum(step, committee, presence);
         }
+        // Any may lie about its delay, so its rank does not show that it signs. It takes both.
+        let far = SignerSet::from_iter(self.ranking.iter().skip(committee.quorum()).copied());
+        prompt.sort_by_key(|&peer| {
+            (presence.is_slow(peer), Some(peer) == self.leader, far.contains(peer))
+        });
+        Excused::all_but(prompt.into_iter().take(named_peers(committee)).chain([step.limits.me]))
     }
 
-    fn all_but_a_few(&self, step: &Step, committee: &Committee) -> Excused {
-        let others = named_peers(committee);
-        let is_spared = |peer| Some(peer) == self.leader && self.prompt.len() > others;
-        let free = self.in_turn(&self.prompt, step).filter(|&peer| !is_spared(peer));
-        let named = free.take(others).chain([step.limits.me]);
-        Excused::all_but(named)
-    }
-
-    /// Excusing a validator that is down saves nothing. With a third down, the others need it most.
-    fn no_more_than_any_quorum_can_spare(
+    /// Excuses so few that any quorum holds enough checkers. Excusing one that does not vouch saves
+    /// nothing, and liars can ping without vouching. But a slow one may be needed at any moment.
+    pub fn choose_for_any_quorum(
         &self,
         step: &Step,
         committee: &Committee,
         presence: &Presence,
     ) -> Excused {
+        let is_prompt = |peer| self.prompt.contains(peer);
+        let mut peers = self.quickest_first(step, |peer| !is_prompt(peer));
+        peers.extend(self.quickest_first(step, is_prompt));
+        peers.sort_by_key(|&peer| {
+            (presence.is_live(step.now, peer), presence.is_slow(peer), Some(peer) == self.leader)
+        });
         let spare = committee.quorum() - committee.one_honest();
-        let places = committee.size().div_ceil(Excused::PLACES);
-        let is_other = |peer: &ValidatorIndex| Some(*peer) != self.leader;
-        let (mut live, absent): (Vec<_>, Vec<_>) = step
-            .limits
-            .peers()
-            .filter(is_other)
-            .partition(|&peer| presence.is_live(step.now, peer));
-        let leader = self.leader.filter(|&leader| leader != step.limits.me);
-        let slowest = self.ranking.iter().rev().copied().filter(|peer| live.contains(peer));
-        // Excusing the slowest saves nothing either, unless the quorum needs them.
-        let count = if is_bare_quorum(1 + leader.iter().len() + live.len(), committee) {
-            slowest_count(committee)
-        } else {
-            0
-        };
-        let slowest: Vec<_> = slowest.take(count).collect();
-        live.retain(|peer| !slowest.contains(peer));
-        let others = self.in_turn(&live, step).chain(self.in_turn(&absent, step));
-        Excused::only(leader.into_iter().chain(slowest).chain(others).take(spare / places))
+        Excused::only(
+            peers.into_iter().rev().take(spare / committee.size().div_ceil(Excused::PLACES)),
+        )
     }
 
-    /// Neighbouring authors and consecutive batches begin far apart.
-    fn in_turn<'a>(
+    /// Peers take turns, and a late turn counts as up to twice the delay. So the work goes round among
+    /// those that are about as quick. Neighbouring authors and consecutive batches begin far apart.
+    fn quickest_first(
         &self,
-        validators: &'a [ValidatorIndex],
         step: &Step,
-    ) -> impl Iterator<Item = ValidatorIndex> + use<'a> {
+        is_meant: impl Fn(ValidatorIndex) -> bool,
+    ) -> Vec<ValidatorIndex> {
         const LARGE_PRIME: usize = 1_000_003;
-        let turn = (self.start + step.limits.me.as_usize()).wrapping_mul(LARGE_PRIME);
-        let (before, after) = validators.split_at(turn % validators.len().max(1));
-        after.iter().chain(before).copied()
+        let mut peers = Vec::from_iter(step.limits.peers().filter(|&peer| is_meant(peer)));
+        let (turn, count) = (self.start + step.limits.me.as_usize(), peers.len());
+        peers.rotate_left(turn.wrapping_mul(LARGE_PRIME) % count.max(1));
+        let weigh = |(weight, peer)| {
+            (self.delays.get(&peer).copied().unwrap_or_default() * weight, weight, peer)
+        };
+        let mut weighed = Vec::from_iter((count as u32..).zip(peers).map(weigh));
+        weighed.sort_unstable();
+        weighed.into_iter().map(|(.., peer)| peer).collect()
     }
-}
-
-/// Whether so few members are left that a quorum needs some of the very slowest.
-pub(crate) fn is_bare_quorum(live_count: usize, committee: &Committee) -> bool {
-    live_count < committee.quorum() + slowest_count(committee)
-}
-
-/// With a bare quorum every batch waits for the very slowest, so this many of them check none.
-fn slowest_count(committee: &Committee) -> usize {
-    (committee.one_honest() / NEEDED_FOR_EACH_SPARE).max(1)
 }
 
 /// How many checkers an author names beside itself.

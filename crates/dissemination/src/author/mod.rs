@@ -19,7 +19,6 @@ use tidewater_protocol::{
 
 use self::allowance::Allowance;
 use self::checkers::Checkers;
-pub(crate) use self::checkers::is_bare_quorum;
 use self::hand_off::HandOff;
 use self::helping::Helping;
 use self::own_batches::OwnBatches;
@@ -39,7 +38,7 @@ enum Source {
     /// All peers together, so that liars get no more turns than one client. What they hand us is
     /// never handed on.
     Peers,
-    /// What came back from a helper while we were slow. Slowness is no reason to risk it again (D16).
+    /// What came back from a helper while we were congested. That is no reason to risk it again (D16).
     Returned,
 }
 
@@ -51,9 +50,7 @@ pub(crate) struct Author {
     pub checkers: Checkers,
     /// What we hold uncommitted of our own. That includes batches which we have given up.
     pub held: Usage,
-    /// Until when we hand off all that we can, because the quorum waits for us (D16).
-    pub slow_until: Uptime,
-    /// The same because our batches queue, but only to members that catch up (D16).
+    /// Until when we hand off all that we can to members that catch up, because our batches queue (D16).
     pub congested_until: Uptime,
     queue: FairQueue<Source, Pending>,
     /// What was accepted before our time was set back, by when a batch may hold its deadline again.
@@ -80,7 +77,6 @@ impl Author {
             allowance: Allowance::new(now.uptime, limits),
             checkers: Checkers::default(),
             held: Usage::default(),
-            slow_until: Uptime(0),
             congested_until: Uptime(0),
             queue: FairQueue::new(limits.config.queue_bytes),
             postponed: BTreeMap::new(),
@@ -99,7 +95,11 @@ impl Author {
     }
 
     fn is_shedding(&self, now: Uptime) -> bool {
-        now < self.slow_until.max(self.congested_until)
+        now < self.congested_until
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty()
     }
 
     fn clients_bytes(&self) -> u64 {

@@ -149,8 +149,7 @@ impl Author {
         while let busy_bytes = self.excess_bytes(step)
             && let excess_bytes = busy_bytes.max(self.bytes_to_shed(step))
             && excess_bytes >= least_bytes
-            && let is_for_anyone = (busy_bytes >= least_bytes || step.now < self.slow_until)
-            && let among = (if is_for_anyone { Among::All } else { Among::Returners })
+            && let among = (if busy_bytes >= least_bytes { Among::All } else { Among::Returners })
             && let Some(helper) = self.hand_off.next_helper(step, presence, among, may_try)
         {
             if !self.hand_off.is_believed(helper, among) {
@@ -193,7 +192,7 @@ impl Author {
         copy.map(|copy| self.hand_off.hand(step, helper, vec![copy])).is_some()
     }
 
-    /// While we are slow or congested: all that our clients have queued, unless it has been away once.
+    /// While we are congested: all that our clients have queued, unless it has been away once.
     fn bytes_to_shed(&self, step: &Step) -> u64 {
         let fresh_bytes = self.clients_bytes() - self.queue.bytes_of(Source::Returned);
         fresh_bytes * u64::from(self.is_shedding(step.now))

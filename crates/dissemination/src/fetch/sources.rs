@@ -195,6 +195,7 @@ impl Sources {
                 // A guest hears only from those whom it asks, so silence tells it nothing (H6).
                 !is_guest && !presence.is_live(step.now, peer),
                 is_busy(peer),
+                presence.is_slow(peer),
                 source.silent_since.is_some(),
                 is_fresh && pushes.is_withholding(peer),
             ]

@@ -66,9 +66,9 @@ impl Dissemination {
         let batches: Vec<_> = oldest.iter().map(|it| it.header).collect();
         let newest_date = batches.iter().map(|header| header.not_before).max();
         let sealed_at = step.clocks.ledger.max(newest_date.unwrap_or_default());
-        let checkers = &mut self.author.checkers;
+        let checkers = &self.author.checkers;
         let excused = if checkers.are_too_few(step.now, &self.committee, &batches) {
-            checkers.choose(step, &self.committee, &self.presence)
+            checkers.choose_for_any_quorum(step, &self.committee, &self.presence)
         } else {
             Excused::ALL
         };

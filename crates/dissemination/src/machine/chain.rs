@@ -73,7 +73,7 @@ impl Dissemination {
         let header = &block.batches()[index];
         let digest = header.digest();
         if self.limits.is_ours(header) && self.author.batches.proposed(step, &digest) {
-            self.author.checkers.answered(step, &self.committee, &block.holders(index));
+            self.author.checkers.answered(step, block.holders(index));
             self.collector.review_soon();
             if step.clocks.ledger.since(header.not_before) > step.limits.proposed_within() {
                 self.server.yield_to_live_traffic(step);

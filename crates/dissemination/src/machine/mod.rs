@@ -18,7 +18,7 @@ use tidewater_protocol::{
 
 use self::granting::{CatchUp, Waits};
 use crate::action::Step;
-use crate::author::{Author, is_bare_quorum};
+use crate::author::Author;
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
 use crate::flow::{Capacity, Granter, Grants};
@@ -321,14 +321,21 @@ impl Dissemination {
         self.limits.quorum_delay = delay;
     }
 
-    /// Says how much longer than our peers we take to vouch for a batch. If the quorum can hardly do
-    /// without us, everyone waits for that, so we then leave the authoring to others (D16).
-    pub fn set_excess_delay(&mut self, now: Uptime, excess: Duration) {
-        let live_count = self.presence.live_validators(now);
-        let is_needed = is_bare_quorum(live_count, &self.committee);
-        if is_needed && excess > self.limits.patience() / 2 {
-            self.author.slow_until = now + self.limits.timely_within();
-        }
+    /// Names the members that are far slower than most. A quorum may need them at any moment, so they
+    /// are spared all else (D21).
+    pub fn set_slow_members(&mut self, slow: SignerSet) {
+        self.presence.slow = slow;
+    }
+
+    /// Says how long each peer usually takes to vouch, by its own word (D8).
+    pub fn set_delays(&mut self, delays: impl Iterator<Item = (ValidatorIndex, Duration)>) {
+        self.author.checkers.delays = delays.collect();
+    }
+
+    /// Whether we are slow, and have transfers under way. Our clients are then better served
+    /// elsewhere, and one that has no other way in still gets a batch in each trip (D21).
+    pub fn turns_clients_away(&self) -> bool {
+        self.presence.is_slow(self.limits.me) && !self.author.is_idle()
     }
 
     /// Says when the last block came, and how soon a block could come that holds each signer's word

@@ -28,6 +28,8 @@ impl Dissemination {
                 if is_uncommitted && let Some(author) = this.limits.author_of(&header) {
                     step.out.push(Action::Vouch(header));
                     this.sign_if_ready(step, author);
+                } else if this.limits.author_of(&header).is_some() {
+                    step.out.push(Action::StoredLate(header));
                 }
             }
         });

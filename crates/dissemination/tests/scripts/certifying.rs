@@ -159,10 +159,7 @@ fn d8_the_checking_goes_round_those_who_answer() {
 #[test]
 fn d8_a_slow_member_of_a_bare_quorum_is_excused() {
     let mut cluster = Cluster::new(10);
-    // What ordering would have measured.
-    let way = |it| (ms(if it == 4 { 40 } else { 0 }), ValidatorIndex(it));
-    let ways = [0, 1, 2, 3, 5, 6, 4].map(way);
-    cluster.input(0, |machine, now, _| machine.set_beat(now, now.uptime, &ways));
+    cluster.set_slow(0, &[4]);
     cluster.lose(|sent| sent.from >= 7);
     for _ in 0..20 {
         cluster.set_disk(4, Disk::Stuck);
@@ -180,9 +177,8 @@ fn d8_a_slow_member_of_a_bare_quorum_is_excused() {
 fn d8_an_author_that_has_found_liars_still_excuses_the_slowest() {
     let mut cluster = Cluster::new(10);
     cluster.connect_all();
-    let ways = [0, 1, 2, 3, 5, 6, 4, 9].map(|it| (ms(0), ValidatorIndex(it)));
+    cluster.set_slow(0, &[4]);
     cluster.input(0, |machine, now, out| {
-        machine.set_beat(now, now.uptime, &ways);
         (7..10).for_each(|liar| machine.on_liar(now, ValidatorIndex(liar), out));
     });
     for _ in 0..20 {
@@ -192,6 +188,26 @@ fn d8_an_author_that_has_found_liars_still_excuses_the_slowest() {
     for batch in cluster.batches_by(0) {
         let checkers = checkers_of(&cluster, &batch);
         assert!(checkers.len() == 7 && !checkers.contains(&4), "{checkers:?}");
+    }
+    assert_eq!(cluster.nodes[0].log.len(), 20);
+}
+
+#[test]
+fn d8_a_cautious_author_wastes_no_excuse_on_liars_that_ping_and_never_vouch() {
+    let mut cluster = Cluster::new(10);
+    cluster.lose(|sent| sent.from >= 7);
+    cluster.set_slow(0, &[4]);
+    cluster.input(0, |machine, now, out| machine.on_liar(now, ValidatorIndex(9), out));
+    for _ in 0..20 {
+        cluster.input(0, |machine, now, _| {
+            (1..10).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
+        });
+        cluster.submit_one(0);
+        cluster.run(ms(100));
+    }
+    for batch in &cluster.batches_by(0)[1..] {
+        let checkers = checkers_of(&cluster, batch);
+        assert!(checkers.ends_with(&[7, 8, 9]) && !checkers.contains(&4), "{checkers:?}");
     }
     assert_eq!(cluster.nodes[0].log.len(), 20);
 }

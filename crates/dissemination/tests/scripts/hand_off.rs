@@ -57,24 +57,18 @@ fn d16_an_even_load_takes_no_extra_hop_even_with_a_third_down() {
 }
 
 #[test]
-fn d16_a_bare_quorum_shares_the_whole_capacity_and_its_slow_member_authors_little() {
-    let [(whole_window, whole_authored), (bare_window, bare_authored)] = [7, 5].map(|live| {
+fn d4_a_bare_quorum_shares_the_whole_capacity() {
+    let [whole_window, bare_window] = [7, 5].map(|live| {
         let mut cluster = Cluster::new(7);
         cluster.lose(move |sent| sent.from >= live || sent.to >= live);
-        for turn in 0..40 {
+        for _ in 0..40 {
             cluster.input(0, |machine, now, _| {
                 (1..live).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
-                machine.set_excess_delay(now.uptime, ms(200));
             });
-            if turn >= 20 {
-                cluster.submit_one(0);
-            }
             cluster.run(ms(200));
         }
-        assert_eq!(cluster.nodes[0].log.len(), 20);
-        (last_window_granted(&cluster), cluster.batches_by(0).len())
+        last_window_granted(&cluster)
     });
-    assert_eq!((whole_authored, bare_authored), (20, 0));
     assert!((7 * whole_window).abs_diff(5 * bare_window) < 7);
 }
 
@@ -95,25 +89,34 @@ fn d4_peers_that_ordering_has_banned_get_no_share_of_the_capacity_however_much_t
 }
 
 #[test]
-fn d16_a_slow_member_seals_what_comes_back_and_risks_it_with_no_second_liar() {
-    for declines in [false, true] {
-        let mut cluster = Cluster::new(7);
-        cluster.lose(|sent| sent.from >= 5 || sent.to >= 5 || sent.message.kind() == "hand-off");
-        for turn in 0..20 {
-            cluster.input(0, |machine, now, _| {
-                (1..5).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
-                machine.set_excess_delay(now.uptime, ms(200));
-            });
-            match turn {
-                2 => _ = cluster.submit_one(0),
-                6 if declines => cluster.deliver(1, 0, Message::Decline(0)),
-                _ => {}
-            }
-            cluster.run(ms(100));
-        }
-        assert_eq!(cluster.sent_of("hand-off").count(), 1);
-        assert_eq!((cluster.batches_by(0).len(), cluster.nodes[0].log.len()), (1, 1));
+fn d21_a_slow_member_is_given_no_parcel_and_takes_none() {
+    let mut cluster = Cluster::new(7);
+    cluster.connect_all();
+    [0, 4].into_iter().for_each(|at| cluster.set_slow(at, &[4]));
+    offer_load(&mut cluster, &[0], 1);
+    let helpers: BTreeSet<_> = cluster.sent_of("hand-off").map(|sent| sent.to).collect();
+    assert_eq!(helpers, [1, 2, 3, 5, 6].into());
+
+    let transfers = cluster.transfers(1, 500);
+    cluster.deliver(1, 4, Message::HandOff(Parcel { number: 0, transfers }));
+    cluster.run(ms(200));
+    assert!(cluster.sent_of("decline").any(|sent| sent.from == 4));
+    assert!(cluster.batches_by(4).is_empty());
+}
+
+/// So a bank that can reach no other validator still gets through, and no liar can drop its transfers.
+#[test]
+fn d21_a_slow_member_turns_clients_away_only_while_it_has_a_batch_under_way() {
+    let mut cluster = Cluster::new(7);
+    cluster.lose(|sent| sent.from >= 5 || sent.to >= 5 || sent.message.kind() == "hand-off");
+    for slow in [&[1][..], &[0], &[0]] {
+        cluster.set_slow(0, slow);
+        assert!(!cluster.turns_clients_away(0));
+        cluster.submit_one(0);
+        assert_eq!(cluster.turns_clients_away(0), slow == [0]);
+        cluster.run(ms(200));
     }
+    assert_eq!((cluster.batches_by(0).len(), cluster.nodes[0].log.len()), (3, 3));
 }
 
 #[test]

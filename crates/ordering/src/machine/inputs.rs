@@ -52,6 +52,11 @@ impl Ordering {
         self.out.end_input(actions);
     }
 
+    /// Notes that a batch is synced which a quorum has committed without this validator (L11).
+    pub fn on_stored_late(&mut self, now: Now, header: &BatchHeader) {
+        self.view.peers.on_vouched(header, self.view.me, now.ledger);
+    }
+
     /// Takes the certificate of our own bundle. Its batches will be committed, unless they expire
     /// first or a newer bundle takes its place.
     pub fn offer(

@@ -192,9 +192,14 @@ impl Ordering {
         self.view.suspects.banned()
     }
 
-    /// By how much our own delay is over twice that of f+1 peers (L11).
-    pub fn excess_delay(&self) -> Duration {
-        self.view.peers.excess_delay()
+    /// How long each live peer has lately taken to vouch, by its own word (L11).
+    pub fn average_delays(&self) -> impl Iterator<Item = (ValidatorIndex, Duration)> {
+        self.view.peers.average_delays(self.view.now)
+    }
+
+    /// The members that take far longer than most to vouch, or have lately done so (L12).
+    pub fn slow_members(&self) -> SignerSet {
+        self.view.peers.slow_members(self.view.me, self.view.now)
     }
 
     /// When leaders were lately deposed, for the next epoch's [`Restored`] (L3).

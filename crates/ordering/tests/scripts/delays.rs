@@ -88,3 +88,50 @@ fn l11_a_slow_signer_is_ranked_last_and_passes_the_lead_on() {
     let (_, ways) = network.machine(network.leader()).sealing_beat();
     assert_eq!(ways.last().map(|(_, signer)| signer.0), Some(slow));
 }
+
+/// Whom each of the first five validators takes to be slow, which must be the same.
+fn slow_members(network: &mut Network) -> Vec<u16> {
+    let slow = network.machine(0).slow_members();
+    assert!((1..5).all(|it| network.machine(it).slow_members() == slow));
+    slow.iter().map(|it| it.0).collect()
+}
+
+#[test]
+fn l12_a_member_stays_slow_for_a_while_after_it_has_become_quick() {
+    let mut network = Network::local(7);
+    vouch(&mut network, |_, signer| ms(if signer == 4 { 600 } else { 10 }));
+    assert_eq!(slow_members(&mut network), [4]);
+    vouch(&mut network, |_, _| ms(10));
+    assert_eq!(slow_members(&mut network), [4]);
+    network.run(ms(30_000));
+    assert!(slow_members(&mut network).is_empty());
+}
+
+#[test]
+fn l12_nobody_is_slow_when_most_are() {
+    let mut network = Network::local(7);
+    vouch(&mut network, |_, signer| ms(if signer >= 3 { 600 } else { 10 }));
+    assert!(slow_members(&mut network).is_empty());
+}
+
+#[test]
+fn l12_false_delays_and_late_pushes_neither_hide_a_slow_member_nor_frame_a_quick_one() {
+    for (told_us, slow) in [(0, vec![4]), (u32::MAX, vec![4, 5, 6])] {
+        let mut network = Network::local(7);
+        network.meddle(move |letter| {
+            if let (5.., Message::Delay(delay_us)) = (letter.from, &mut letter.message) {
+                *delay_us = told_us;
+            }
+        });
+        vouch(&mut network, |author, signer| {
+            ms(if author >= 5 {
+                900
+            } else if signer == 4 {
+                300
+            } else {
+                30
+            })
+        });
+        assert_eq!(slow_members(&mut network), slow);
+    }
+}

@@ -282,6 +282,7 @@ impl Validator {
         let is_unfit = self.ordering.is_none()
             || self.is_stopping
             || self.results.race.is_outrun(now)
+            || self.dissemination.turns_clients_away()
             || self.chain.is_log_stalled(now);
         (self.vitals.readiness().refusal())
             .or(is_unfit.then_some(Refusal::Behind))

@@ -89,6 +89,9 @@ impl Validator {
             Asked::Certified(certificate) => {
                 self.order(|ordering, now, out| ordering.offer(now, certificate, out));
             }
+            Asked::StoredLate(header) => {
+                self.order(|ordering, now, _| ordering.on_stored_late(now, &header));
+            }
             Asked::Vouch(header) => {
                 self.order(|ordering, now, out| ordering.on_vouched(now, header, out));
             }
@@ -187,7 +190,8 @@ impl Validator {
         }
         self.dissemination.set_banned(ordering.banned());
         self.dissemination.set_quorum_delay(ordering.quorum_delay());
-        self.dissemination.set_excess_delay(self.now.uptime, ordering.excess_delay());
+        self.dissemination.set_delays(ordering.average_delays());
+        self.dissemination.set_slow_members(ordering.slow_members());
         let (block_at, ways) = ordering.sealing_beat();
         self.dissemination.set_beat(self.now, block_at, &ways);
         self.dissemination.set_round_trips(|peer| ordering.round_trip_to(peer));

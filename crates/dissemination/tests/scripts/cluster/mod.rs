@@ -201,6 +201,18 @@ impl Cluster {
         self.lose(|_| false);
     }
 
+    /// What ordering would have found.
+    pub fn set_slow(&mut self, at: u16, slow: &[u16]) {
+        let slow = slow.iter().copied().map(ValidatorIndex).collect();
+        self.input(at, |machine, _, _| machine.set_slow_members(slow));
+    }
+
+    pub fn turns_clients_away(&mut self, at: u16) -> bool {
+        let mut does = false;
+        self.input(at, |machine, _, _| does = machine.turns_clients_away());
+        does
+    }
+
     pub fn connect_all(&mut self) {
         let size = self.nodes.len() as u16;
         for (at, peer) in (0..size).flat_map(|at| (0..size).map(move |peer| (at, peer))) {

@@ -87,6 +87,7 @@ impl Cluster {
                     machine.on_served(now, peer, digests, found, out)
                 });
             }
+            Action::StoredLate(_) => {}
             Action::Vouch(header) => self.state(at, header),
             Action::Certified(certificate) => {
                 certificate.check(&self.network.committee).expect("only good ones are announced");
