@@ -37,7 +37,7 @@ impl<W> Dispatcher<W> {
         self.counters.refusals += 1;
         if is_current {
             flight.refusal = Some(refusal);
-            self.leave(id, false);
+            self.leave(id, false, now);
         } else if flight.probe.take_if(|(target, _)| *target == slot).is_some() {
             self.replace_probe();
         }
@@ -65,7 +65,7 @@ impl<W> Dispatcher<W> {
         self.counters.refusals += 1;
         if let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_at(slot)) {
             flight.objections.push((slot, None));
-            self.leave(id, false);
+            self.leave(id, false, now);
             self.place(id, now);
         }
     }
@@ -75,7 +75,7 @@ impl<W> Dispatcher<W> {
         self.heard(slot, now);
         self.counters.refusals += 1;
         if self.flights.get(&id).is_some_and(|flight| flight.is_at(slot)) {
-            self.leave(id, false);
+            self.leave(id, false, now);
             self.early.insert((valid_at, id));
         }
     }
@@ -89,7 +89,7 @@ impl<W> Dispatcher<W> {
         if flight.deadline <= now {
             return self.fail(id, now);
         }
-        self.leave(id, true);
+        self.leave(id, true, now);
         self.blame(slot, Record::lost, now);
         self.place(id, now);
     }
@@ -111,7 +111,6 @@ impl<W> Dispatcher<W> {
         let Some(current) = flight.current else { return };
         let (earner, sent_at) = flight.probe.unwrap_or((current.slot, current.sent_at));
         self.balancer[earner].served(sent_at, now);
-        self.balancer.budget.earn();
         self.timing.returned(sent_at);
         if current.slot == deliverer && !flight.copied {
             self.tracks[deliverer].progressed(sent_at, now);
@@ -120,7 +119,8 @@ impl<W> Dispatcher<W> {
     }
 
     fn go_on_after(&mut self, refuser: Slot, id: TransferId, reason: Reason, now: Instant) {
-        let (one_honest, is_excess) = (self.one_honest(), self.is_excess(&id));
+        let one_honest = self.one_honest();
+        let is_excess = self.flights.get(&id).is_some_and(|flight| self.is_excess(flight, now));
         let Some(flight) = self.flights.get_mut(&id) else { return };
         // The ledger's time can jump past a deadline (T3), and that transfer must not hold up others.
         if !reason.is_temporary() {
@@ -135,7 +135,7 @@ impl<W> Dispatcher<W> {
             // The oldest leaves the backlog again at once, so a sweep may never find it there.
             self.refuse(id, now);
         } else if reason.is_temporary() {
-            self.backlog.hold(id, flight);
+            self.backlog.entries.insert((flight.deadline, id));
         } else {
             self.place(id, now);
         }

@@ -7,14 +7,13 @@ use std::ops::{Index, IndexMut};
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use smallvec::SmallVec;
 
-use super::budget::RetryBudget;
 use super::health::HealthChecks;
 use super::record::{Record, Standing};
-use super::{ROUND, rearrange};
+use super::{MAX_BACKLOG, MIN_TIMEOUT, rearrange};
 
 /// Transfers go to one endpoint in runs, of this part of an equal share. One message each would
 /// cost both sides several times the CPU.
@@ -26,12 +25,14 @@ const BUSY_ASKED_AT_ONCE: usize = 8;
 pub type Slot = usize;
 
 /// Which endpoints suit a transfer best, among those that work and have room.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Wish {
     /// It leaves a validator that is in trouble, and whose neighbours may be too.
     Any,
     /// It has waited in vain once, and should not be risked again.
     Proven,
+    /// Liars may be handing it round among themselves.
+    Random,
 }
 
 /// How fit an endpoint is for a transfer. The least is the best.
@@ -57,9 +58,8 @@ struct Run {
 #[derive(Debug)]
 pub(super) struct Balancer {
     pub health: HealthChecks,
-    pub budget: RetryBudget,
-    /// For how long transfers have waited for room without a break, if receipts are coming.
-    pub overloaded_for: Duration,
+    /// Whether busy endpoints may be sent more than their windows (F4).
+    pub may_guess: bool,
     records: Vec<Record>,
     /// How many endpoints are honest, at least.
     honest_count: usize,
@@ -72,8 +72,7 @@ impl Balancer {
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             health: HealthChecks::new(endpoints, &mut rng, now),
-            budget: RetryBudget::FULL,
-            overloaded_for: Duration::ZERO,
+            may_guess: true,
             records: vec![Record::new(now); endpoints],
             honest_count: honest_count(endpoints, max_faulty),
             run: None,
@@ -87,8 +86,10 @@ impl Balancer {
         (self.honest_count, self.run) = (honest_count(former.len(), max_faulty), None);
     }
 
-    pub fn set_backlog_age(&mut self, age: Duration, now: Instant) {
-        self.overloaded_for = age * u32::from(self.records.iter().any(|it| it.is_proven(now)));
+    /// Whether `enough` endpoints say "busy", and one of them is at work for us all the same.
+    pub fn is_full(&self, enough: usize, now: Instant) -> bool {
+        let mut busy = self.records.iter().filter(|it| it.is_busy(now) && !it.was_behind);
+        busy.clone().count() >= enough && busy.any(|it| it.is_proven(now))
     }
 
     /// How many times as long as it asks a busy endpoint is left alone. Those that take little share
@@ -123,12 +124,12 @@ impl Balancer {
         let near = self.health.near_round_trip();
         let ranked = |slot| Some((self.rank(slot, (wish, near), share, on_trust, now)?, slot));
         let ranks: SmallVec<[_; 128]> = self.awake(now).filter_map(ranked).collect();
+        if wish == Wish::Random {
+            return ranks.choose(&mut self.rng).map(|(_, slot)| *slot);
+        }
         let (best, _) = *ranks.iter().min()?;
         let mut equals = ranks.iter().filter(|(rank, _)| *rank == best);
         let (_, slot) = *equals.nth(self.rng.random_range(0..equals.clone().count()))?;
-        if best.is_over_window {
-            self.budget.spend();
-        }
         self.run = Some(Run { slot, left: share / RUNS_PER_SHARE, on_trust });
         Some(slot)
     }
@@ -150,14 +151,11 @@ impl Balancer {
     ) -> Option<Rank> {
         let record = &self[slot];
         let (held, is_over_window) = (record.window.held, !record.has_room(on_trust, now));
-        // In an overload a window shows what its endpoint can carry. After an outage it does not.
-        let share = if self.overloaded_for > 2 * ROUND {
-            share.min(record.window.next_rise())
-        } else {
-            share
-        };
-        let excess = || self.budget.excess(share, now - record.backoff_until);
-        let may_exceed = || record.is_busy(now) && held < record.window.size + excess();
+        // The share is offered gradually, so that a refusal comes early.
+        let calm = || (now - record.backoff_until).div_duration_f64(MIN_TIMEOUT).min(1.0);
+        let guess = || (share.min(MAX_BACKLOG) as f64 * calm().powi(2)) as usize;
+        let is_only_busy = || record.is_busy(now) && !record.is_ejected(now);
+        let may_exceed = || self.may_guess && is_only_busy() && held < record.window.size + guess();
         (!is_over_window || may_exceed()).then(|| Rank {
             is_over_window,
             is_ejected: record.is_ejected(now),
@@ -180,6 +178,7 @@ impl Balancer {
     fn suits(&self, slot: Slot, wish: Wish, now: Instant) -> bool {
         match wish {
             Wish::Any => true,
+            Wish::Random => false,
             Wish::Proven => self[slot].is_proven(now) && self[slot].standing == Standing::Delivered,
         }
     }

@@ -1,14 +1,20 @@
 //! One transfer on its way.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
-use super::hedging::{Hedging, REFUSALS_PER_SETBACK};
+use super::balancer::Wish;
 use super::{Outgoing, Slot};
 use crate::Failure;
+
+/// To how many endpoints a transfer goes after its first setbacks (F11). From then on it is f+1.
+const FAN_OUTS: [usize; 3] = [1, 2, 8];
+/// Liars may serve everything but one transfer, and so keep a good record. So after this many tries,
+/// records no longer count.
+const TRIES_BY_RECORD: usize = 8;
 
 #[derive(Debug)]
 pub(super) struct Flight<W> {
@@ -21,21 +27,23 @@ pub(super) struct Flight<W> {
     pub deadline: Instant,
     pub preferred: Slot,
     pub handed_in_at: Instant,
+    /// For how long the client had had receipts by then (F16).
+    pub served_before: Duration,
     /// When the oldest copy was sent that may still be alive.
     pub first_sent_at: Instant,
     /// The attempt that is watched, and counts against a window. `None` while the transfer waits.
     pub current: Option<Sending>,
     /// Its latest probe, if it has had one since that attempt began.
     pub probe: Option<(Slot, Instant)>,
-    /// Where else it has been sent, latest last. A setback ends the need to remember more.
+    /// Where else it has been sent, latest last.
     pub tried: Vec<Slot>,
     /// Whether a copy that we counted on may be alive anywhere but at the current endpoint.
     pub copied: bool,
     /// Whether the caller had it sent to endpoints that we expect nothing of (F3).
     pub has_stray_copy: bool,
-    /// Whether the budget has paid for its next copy to go before first attempts (F6).
-    pub has_paid_to_pass: bool,
-    pub hedging: Hedging,
+    setbacks: usize,
+    /// How many endpoints are to have its next attempt.
+    fan_out: usize,
     /// Whether it has been moved because its deadline is near (F14).
     pub has_had_last_call: bool,
     /// The endpoints that called it invalid, each with its reason if that is surely its member's.
@@ -52,7 +60,13 @@ pub(super) struct Sending {
 }
 
 impl<W> Flight<W> {
-    pub fn new(bytes: Bytes, waiter: W, deadline: Instant, preferred: Slot, now: Instant) -> Self {
+    pub fn new(
+        bytes: Bytes,
+        waiter: W,
+        deadline: Instant,
+        preferred: Slot,
+        (now, served_before): (Instant, Duration),
+    ) -> Self {
         Self {
             bytes,
             waiter,
@@ -60,14 +74,15 @@ impl<W> Flight<W> {
             deadline,
             preferred,
             handed_in_at: now,
+            served_before,
             first_sent_at: now,
             current: None,
             probe: None,
             tried: Vec::new(),
             copied: false,
             has_stray_copy: false,
-            has_paid_to_pass: false,
-            hedging: Hedging::default(),
+            setbacks: 0,
+            fan_out: 1,
             has_had_last_call: false,
             objections: Vec::new(),
             refusal: None,
@@ -87,22 +102,31 @@ impl<W> Flight<W> {
         self.copied || self.has_stray_copy
     }
 
-    /// A refusal adds no copy, so a repeat that has been paid for counts as a first attempt after it.
-    pub fn is_unpaid_repeat(&self) -> bool {
-        self.copied && !self.has_paid_to_pass
+    pub fn wish(&self) -> Wish {
+        match self.copied {
+            _ if self.tried.len() == TRIES_BY_RECORD => Wish::Random,
+            true => Wish::Proven,
+            false => Wish::Any,
+        }
+    }
+
+    /// An attempt has failed late, while others got through.
+    pub fn note_setback(&mut self) {
+        self.fan_out = FAN_OUTS.get(self.setbacks).copied().unwrap_or(usize::MAX);
+        self.setbacks += 1;
     }
 
     /// Begins an attempt, and says how many endpoints are to have it.
-    pub fn set_out(&mut self, sending: Sending, lap: u64) -> usize {
+    pub fn set_out(&mut self, sending: Sending) -> usize {
         if !self.may_be_elsewhere() {
             self.first_sent_at = sending.sent_at;
         }
         (self.current, self.probe, self.refusal) = (Some(sending), None, None);
-        self.hedging.begin_attempt(lap)
+        std::mem::replace(&mut self.fan_out, 1)
     }
 
     pub fn note_tried(&mut self, slot: Slot) {
-        if self.tried.len() == usize::from(REFUSALS_PER_SETBACK) {
+        if self.tried.len() == TRIES_BY_RECORD {
             self.tried.remove(0);
         }
         self.tried.push(slot);

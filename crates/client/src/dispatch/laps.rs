@@ -11,7 +11,7 @@ const MAX_WHOLE_LAPS: usize = 3;
 
 #[derive(Debug)]
 pub(super) struct Laps {
-    pub number: u64,
+    number: u64,
     /// When the latest laps began, the current one last.
     starts: [Instant; MAX_WHOLE_LAPS + 1],
     /// When the youngest transfer set out that has come back.
@@ -34,6 +34,10 @@ impl Laps {
             self.starts[MAX_WHOLE_LAPS] = now;
             self.number += 1;
         }
+    }
+
+    pub fn has_ended_since(&self, time: Instant) -> bool {
+        self.starts[MAX_WHOLE_LAPS] > time
     }
 
     /// Whatever was sent up to this moment has waited long enough.

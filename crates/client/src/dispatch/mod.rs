@@ -8,15 +8,13 @@
 //! - only a receipt, f+1 validators calling it invalid, or a lasting lack of room ends it earlier;
 //! - no f validators can keep a transfer from an honest one that has room;
 //! - while the whole network stalls, only a few probes are repeated;
-//! - what busy validators refuse goes again oldest first, and before most repeats.
+//! - a refusal causes no copy, and in an overload the caller hears of it within a second.
 
 mod answers;
 mod backlog;
 mod balancer;
-mod budget;
 mod flight;
 mod health;
-mod hedging;
 mod laps;
 mod patience;
 mod place;
@@ -43,7 +41,7 @@ pub use self::balancer::Slot;
 use self::flight::Flight;
 pub use self::health::CheckResult;
 use self::laps::Laps;
-use self::patience::Service;
+use self::patience::{SHORT_PATIENCE, Service};
 pub(crate) use self::regroup::rearrange;
 use self::track::{Timing, Track};
 use crate::{Counters, Failure};
@@ -118,6 +116,7 @@ pub struct Dispatcher<W> {
     probed_at: Instant,
     probes_due: usize,
     swept_at: Instant,
+    refused_excess_at: Instant,
     next_serial: u64,
     /// What it has met with so far.
     pub counters: Counters,
@@ -153,6 +152,7 @@ impl<W> Dispatcher<W> {
             probed_at: now,
             probes_due: 0,
             swept_at: now,
+            refused_excess_at: now,
             next_serial: 0,
             counters: Counters::default(),
             sends: Vec::new(),
@@ -169,7 +169,7 @@ impl<W> Dispatcher<W> {
     /// Whether transfers wait for room in such numbers, or for so long, that new ones should stay
     /// with their callers (F2).
     pub fn is_backed_up(&self) -> bool {
-        self.backlog.len() >= MAX_BACKLOG || self.backlog.has_lasted()
+        self.backlog.entries.len() >= MAX_BACKLOG || self.backlog.has_lasted()
     }
 
     /// Takes on a transfer.
@@ -182,11 +182,12 @@ impl<W> Dispatcher<W> {
         match self.flights.entry(id) {
             Entry::Occupied(known) => return known.into_mut().other_callers.push((bytes, waiter)),
             Entry::Vacant(new) => {
-                new.insert(Box::new(Flight::new(bytes, waiter, deadline, preferred, now)))
+                let handed_in = (now, self.service.served_for);
+                new.insert(Box::new(Flight::new(bytes, waiter, deadline, preferred, handed_in)))
             }
         };
         self.counters.submitted += 1;
-        self.balancer.budget.earn();
+        self.service.handed_in += 1;
         if all.is_empty() { self.place(id, now) } else { self.send_to_all(id, &all, now) }
     }
 
@@ -194,15 +195,21 @@ impl<W> Dispatcher<W> {
     pub fn tick(&mut self, now: Instant) {
         self.watch(now);
         if now - self.swept_at >= ROUND {
+            self.judge_load(now);
             self.swept_at = now;
             self.sweep(now);
-            self.refuse_excess(now);
             self.make_last_calls(now);
             self.hedge_early(now);
         }
         self.release(now);
+        if now - self.refused_excess_at >= SHORT_PATIENCE {
+            self.refused_excess_at = now;
+            self.refuse_excess(now);
+        }
         self.backlog.pass_time(now);
-        self.balancer.set_backlog_age(self.backlog.age(), now);
+        // In a crowd a window shows what its endpoint can carry. After an outage it does not.
+        let is_crowd = self.backlog.age() > 2 * ROUND && self.service.is_served(ROUND, now);
+        self.balancer.may_guess = !is_crowd && !self.service.is_overloaded();
         // Last, so that it finds a transfer which liars hand back between any two ticks.
         self.probe(now);
     }
@@ -216,7 +223,7 @@ impl<W> Dispatcher<W> {
         self.parked.extend(self.early.extract_if(.., |(at, _)| *at <= now).map(|(_, id)| id));
         for id in std::mem::take(&mut self.parked) {
             if let Some(flight) = self.flights.get(&id).filter(|it| it.current.is_none()) {
-                self.backlog.hold(id, flight);
+                self.backlog.entries.insert((flight.deadline, id));
             }
         }
         let overdue = |flight: &Flight<W>| flight.deadline + MARGIN <= now;
@@ -232,7 +239,7 @@ impl<W> Dispatcher<W> {
         let flight = *self.flights.remove(&id)?;
         match flight.current {
             Some(sending) => self.balancer[sending.slot].window.held -= 1,
-            None => self.backlog.remove(id, &flight),
+            None => _ = self.backlog.entries.remove(&(flight.deadline, id)),
         }
         Some(flight)
     }

@@ -4,7 +4,6 @@ use std::time::Instant;
 
 use tidewater_protocol::TransferId;
 
-use super::balancer::Wish;
 use super::flight::Sending;
 use super::track::Attempt;
 use super::{Dispatcher, MARGIN, MAX_BACKLOG, Slot};
@@ -12,9 +11,10 @@ use super::{Dispatcher, MARGIN, MAX_BACKLOG, Slot};
 impl<W> Dispatcher<W> {
     /// Sends a transfer that is at no endpoint, unless it must wait its turn.
     pub(super) fn place(&mut self, id: TransferId, now: Instant) {
-        let is_its_turn = !self.backlog.has_hopeful(self.timing.usual_latency(), now);
+        let is_its_turn = !self.service.is_overloaded()
+            && self.backlog.hopeful(self.timing.usual_latency(), now).next().is_none();
         if !(is_its_turn && self.try_to_send(id, now)) {
-            self.backlog.hold(id, &self.flights[&id]);
+            self.backlog.entries.insert((self.flights[&id].deadline, id));
         }
     }
 
@@ -39,16 +39,12 @@ impl<W> Dispatcher<W> {
         while let Some(id) = self.backlog.take_expired(now) {
             self.expire(id, now);
         }
-        let latency = self.timing.usual_latency();
-        while let Some(turn) = self.backlog.take_next(self.balancer.budget.is_left(), latency, now)
-        {
-            if !self.try_to_send(turn.id, now) {
-                return self.backlog.hold(turn.id, &self.flights[&turn.id]);
-            }
-            if turn.passes_a_first_attempt {
-                self.flights.entry(turn.id).and_modify(|flight| flight.has_paid_to_pass = true);
-                self.balancer.budget.spend();
-            }
+        loop {
+            let mut hopeful = self.backlog.hopeful(self.timing.usual_latency(), now).copied();
+            let next =
+                if self.service.is_overloaded() { hopeful.next_back() } else { hopeful.next() };
+            let Some(sent) = next.filter(|(_, id)| self.try_to_send(*id, now)) else { return };
+            self.backlog.entries.remove(&sent);
         }
     }
 
@@ -70,7 +66,7 @@ impl<W> Dispatcher<W> {
         }
         let preferred = flight.preferred;
         let may_go_there = !flight.tried.contains(&preferred);
-        let wish = if flight.copied { Wish::Proven } else { Wish::Any };
+        let wish = flight.wish();
         let target = if may_go_there && self.balancer.is_ready(preferred, MAX_BACKLOG, now) {
             Some(preferred)
         } else {
@@ -85,7 +81,7 @@ impl<W> Dispatcher<W> {
         if flight.may_be_elsewhere() {
             return self.seek_another_opinion(id, now);
         }
-        let in_its_time = self.latest_refusal.filter(|(_, at)| *at >= flight.handed_in_at);
+        let in_its_time = self.latest_refusal.filter(|(_, at)| *at + MARGIN >= flight.handed_in_at);
         flight.refusal = flight.refusal.or(in_its_time.map(|(refusal, _)| refusal));
         self.fail(id, now);
     }
@@ -94,7 +90,7 @@ impl<W> Dispatcher<W> {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         let serial = self.next_serial;
         self.next_serial += 1;
-        let fan_out = flight.set_out(Sending { slot, serial, sent_at: now }, self.laps.number);
+        let fan_out = flight.set_out(Sending { slot, serial, sent_at: now });
         self.tracks[slot].attempts.push_back(Attempt { id, sent_at: now, serial });
         self.balancer[slot].window.held += 1;
         self.sends.push(flight.outgoing(id, slot));
@@ -114,19 +110,14 @@ impl<W> Dispatcher<W> {
     }
 
     /// Stops counting on the current attempt.
-    pub(super) fn leave(&mut self, id: TransferId, may_yet_succeed: bool) {
+    pub(super) fn leave(&mut self, id: TransferId, may_yet_succeed: bool, now: Instant) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
-        if let Some(Sending { slot, .. }) = flight.current.take() {
+        if let Some(Sending { slot, sent_at, .. }) = flight.current.take() {
             flight.note_tried(slot);
-            // An invalid transfer must hear f+1 objections, and each is sought at random anyway.
-            // In a lasting overload a refusal singles nobody out, and copies would take scarce room.
-            if flight.refusal.is_none_or(|refusal| refusal.reason.is_temporary())
-                && (may_yet_succeed || self.balancer.overloaded_for <= MARGIN)
-            {
-                flight.hedging.end_attempt(self.laps.number);
+            if now - sent_at > self.timing.timeout && self.laps.has_ended_since(sent_at) {
+                flight.note_setback();
             }
             flight.copied |= may_yet_succeed;
-            flight.has_paid_to_pass &= !may_yet_succeed;
             self.balancer[slot].window.held -= 1;
         }
     }

@@ -28,6 +28,8 @@ pub(super) struct Record {
     pub backoff_until: Instant,
     /// Whether its oldest transfer is late.
     pub is_stuck: bool,
+    /// Whether its latest refusal was "behind".
+    pub was_behind: bool,
     proven_until: Instant,
     busy_until: Instant,
     /// Before this it gets only what no other has room for.
@@ -46,6 +48,7 @@ impl Record {
             window: Window::INITIAL,
             backoff_until: now,
             is_stuck: false,
+            was_behind: false,
             proven_until: now,
             busy_until: now,
             ejected_until: now,
@@ -91,7 +94,8 @@ impl Record {
 
     /// It has refused a transfer for a reason of timing.
     pub fn refused(&mut self, refusal: Refusal, now: Instant) {
-        if refusal.reason == Reason::Behind {
+        self.was_behind = refusal.reason == Reason::Behind;
+        if self.was_behind {
             self.eject(ROUND, now);
         }
         self.window.narrow(now);

@@ -29,7 +29,7 @@ impl<W> Dispatcher<W> {
         let attempts = gone.flat_map(|(track, _)| &track.attempts);
         let stranded: Vec<_> = attempts.filter(|it| self.is_live(it)).map(|it| it.id).collect();
         self.counters.failovers += stranded.len() as u64;
-        stranded.iter().for_each(|id| self.leave(*id, true));
+        stranded.iter().for_each(|id| self.leave(*id, true, now));
 
         let renumber = |slot: &mut Slot| moved[*slot].map(|new| *slot = new).is_some();
         self.flights.values_mut().for_each(|flight| flight.renumber(renumber));

@@ -138,6 +138,11 @@ impl Track {
         self.frontier = self.frontier.max(Some(sent_at));
     }
 
+    /// Whether it has brought a receipt within `time`, and none for what it got well after `sent_at`.
+    pub fn is_on_its_way_to(&self, sent_at: Instant, time: Duration, now: Instant) -> bool {
+        self.progress_at.is_some_and(|at| now - at < time) && self.frontier < Some(sent_at + time)
+    }
+
     /// Judges the front of the queue, which must be a live attempt.
     pub fn judge(&mut self, timing: &Timing, now: Instant) -> Verdict {
         let oldest = self.attempts.front().map(|attempt| attempt.sent_at);

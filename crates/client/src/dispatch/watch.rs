@@ -83,7 +83,9 @@ impl<W> Dispatcher<W> {
         }
         let candidates = self.youngest_behind_late_ones(now);
         if is_round_due && !candidates.is_empty() {
-            (self.probed_at, self.probes_due) = (now, PROBES.min(candidates.len()));
+            // While receipts come, the network is probably only slow.
+            let count = if self.service.is_served(timeout, now) { 1 } else { PROBES };
+            (self.probed_at, self.probes_due) = (now, count.min(candidates.len()));
         }
         for id in candidates {
             if self.probes_due > 0 && self.send_probe(id, now) {
@@ -155,30 +157,30 @@ impl<W> Dispatcher<W> {
             let Some(slot) = best.filter(|it| self.balancer[*it].is_proven(now)) else { return };
             self.flights.entry(id).and_modify(|flight| flight.has_had_last_call = true);
             self.counters.failovers += 1;
-            self.leave(id, true);
+            self.leave(id, true, now);
             self.send(id, slot, now);
         }
     }
 
-    /// Copies the transfers that long intervals leave no time to judge (F15). Nobody is blamed.
+    /// Copies the transfers that long intervals leave no time to judge, unless their endpoint is
+    /// working through its queue (F15). Nobody is blamed.
     pub(super) fn hedge_early(&mut self, now: Instant) {
         let Some(age) = self.timing.time_to_hedge().filter(|_| self.backlog.age().is_zero()) else {
             return;
         };
+        let is_moving = !self.laps.has_no_news_of(self.timing.timeout, now);
         let is_due = |flight: &Flight<W>| {
-            let sent_at = flight.current.map(|it| flight.probe.map_or(it.sent_at, |(_, at)| at));
-            flight.objections.is_empty() && sent_at.is_some_and(|at| now - at >= age)
+            flight.current.is_some_and(|it| {
+                let sent_at = flight.probe.map_or(it.sent_at, |(_, at)| at);
+                flight.objections.is_empty()
+                    && now - sent_at >= age
+                    && !self.tracks[it.slot].is_on_its_way_to(it.sent_at, age, now)
+            })
         };
         let mut due = Vec::from_iter(self.flights.iter().filter(|it| is_due(it.1)).map(|it| *it.0));
         due.sort_unstable();
-        let is_moving = !self.laps.has_no_news_of(self.timing.timeout, now);
-        for id in due {
-            if is_moving && !self.flights[&id].copied {
-                self.send_probe(id, now);
-            } else if self.balancer.budget.is_left() && self.send_probe(id, now) {
-                self.balancer.budget.spend();
-            }
-        }
+        due.truncate(if is_moving { usize::MAX } else { PROBES });
+        due.into_iter().for_each(|id| _ = self.send_probe(id, now));
     }
 
     /// Sends elsewhere whatever went to `slot` up to `limit`.
@@ -188,7 +190,7 @@ impl<W> Dispatcher<W> {
         let mut lost: Vec<Attempt> = attempts.drain(..count).collect();
         lost.retain(|attempt| self.is_live(attempt));
         self.counters.failovers += lost.len() as u64;
-        lost.iter().for_each(|attempt| self.leave(attempt.id, true));
+        lost.iter().for_each(|attempt| self.leave(attempt.id, true, now));
         self.blame(slot, fault, now);
         lost.iter().for_each(|attempt| self.place(attempt.id, now));
     }

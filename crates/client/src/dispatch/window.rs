@@ -29,11 +29,6 @@ impl Window {
         self.size = (size + rise).min(next_round.max(size));
     }
 
-    /// What a round of receipts would add to it.
-    pub fn next_rise(&self) -> usize {
-        self.size * RISE_PER_RECEIPT
-    }
-
     /// Cuts it to what the endpoint holds.
     pub fn narrow(&mut self, now: Instant) {
         (self.size, self.narrowed_at) = (self.held.max(1), Some(now));

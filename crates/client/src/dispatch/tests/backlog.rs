@@ -1,15 +1,11 @@
 //! Stories in which validators have no room for all that the client has.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use bytes::Bytes;
-use tidewater_protocol::TransferId;
 use tidewater_rpc::{Reason, Refusal};
 
 use super::world::{Conduct, LIFETIME_MS, World};
 use crate::Failure;
-use crate::dispatch::backlog::Backlog;
-use crate::dispatch::flight::Flight;
 
 /// The preferred validator carries this client's share of the network. The others are full.
 fn crowded(size: usize, seed: u64, capacity_per_s: u64) -> World {
@@ -136,17 +132,68 @@ fn f2_nor_does_one_on_a_slow_network() {
     assert!(world.endings.len() > 60 * 45 && world.latency_ms(1.0, 0) < 10_000);
 }
 
-#[test]
-fn f6_a_repeat_passes_a_first_attempt_only_on_the_budget() {
-    let (now, [repeat, first]) = (Instant::now(), [1, 2].map(|it| TransferId([it; 32])));
-    for (has_budget, expected) in [(true, [repeat, first]), (false, [first, repeat])] {
-        let mut backlog = Backlog::default();
-        let mut flight = Flight::new(Bytes::new(), (), now + Duration::from_secs(30), 0, now);
-        backlog.hold(first, &flight);
-        flight.copied = true;
-        backlog.hold(repeat, &flight);
-        let turns = [(); 2].map(|()| backlog.take_next(has_budget, Duration::ZERO, now).unwrap());
-        assert_eq!(turns[0].passes_a_first_attempt, has_budget);
-        assert_eq!(turns.map(|turn| turn.id), expected);
+/// Gives the share of the capacity that was used, and the longest waits for a receipt and for "busy".
+fn overloaded(size: usize, per_ms: usize) -> (f64, u64, u64) {
+    let mut world = crowded(size, 0, 1000);
+    world.offer(2, 5000);
+    world.pour(per_ms, 25_000);
+    world.drain();
+    let settled = world.endings.iter().filter(|(it, _)| world.submitted_at_ms[**it] >= 10_000);
+    let (mut acked, mut longest_ms) = (0, [0; 2]);
+    for (number, ending) in settled {
+        let wait_ms = ending.unwrap_or_else(|failure| {
+            assert_eq!(failure, Failure::Refused(Refusal::busy(Duration::from_secs(1))));
+            world.failed_at_ms[number] - world.submitted_at_ms[*number]
+        });
+        acked += u32::from(ending.is_ok());
+        let longest_ms = &mut longest_ms[usize::from(ending.is_err())];
+        *longest_ms = wait_ms.max(*longest_ms);
     }
+    (f64::from(acked) / 20_000.0, longest_ms[0], longest_ms[1])
+}
+
+#[test]
+fn f16_at_two_to_five_times_the_capacity_the_excess_is_refused_within_a_second() {
+    for (size, per_ms) in [(1, 2), (4, 2), (4, 5), (100, 2), (100, 5)] {
+        let (used, accepted_ms, refused_ms) = overloaded(size, per_ms);
+        println!("{per_ms} times: {used:.2} used, in {accepted_ms} ms, refused in {refused_ms} ms");
+        assert!(used >= 0.9 && accepted_ms < 2000 && refused_ms < 1000);
+    }
+}
+
+#[test]
+fn f16_neither_one_burst_nor_a_spell_of_low_capacity_is_an_overload() {
+    let mut world = crowded(4, 0, 2000);
+    world.offer(1, 4500);
+    world.pour(10, 1000);
+    world.offer(1, 15_000);
+    world.conduct[0] = Conduct::Carries(200);
+    world.offer(1, 8000);
+    world.conduct[0] = Conduct::Carries(2000);
+    world.offer(1, 10_000);
+    world.drain();
+    assert!(world.latency_ms(1.0, 0) > 5000);
+}
+
+#[test]
+fn f16_pauses_in_receipts_do_not_start_the_wait_again() {
+    let mut world = crowded(4, 0, 100);
+    world.lifetime_ms = 60_000;
+    world.pour(10, 1000);
+    for from_ms in [10_000, 25_000] {
+        world.pour(0, from_ms - world.now_ms);
+        world.stalled_until_ms = from_ms + 7000;
+    }
+    world.pour(0, 10_000);
+    assert!(world.dispatcher.is_idle());
+}
+
+#[test]
+fn f11_refusals_cause_no_copies() {
+    let mut world = World::new(16, 0);
+    world.conduct.fill(Conduct::Carries(100));
+    world.pour(3, 10_000);
+    world.drain();
+    assert!(world.dispatcher.counters.refusals > 1000);
+    assert!(world.dispatcher.counters.failovers < 30, "{:?}", world.dispatcher.counters);
 }

@@ -39,3 +39,23 @@ fn f1_once_the_censors_are_known_no_transfer_goes_from_one_to_the_next() {
         assert!(worst_ms < 10_000, "{worst_ms} ms in seed {seed}, with one in {every_ms} ms");
     }
 }
+
+/// A copy leaves after 5 s at these intervals, and every receipt takes twice that.
+#[test]
+fn f15_what_is_only_slow_is_not_copied() {
+    let parameters = Parameters {
+        batch_interval_ms: 2000,
+        block_interval_ms: 1000,
+        ..Parameters::for_committee_of(100)
+    };
+    let mut world = World::with_parameters(100, 0, &parameters);
+    world.latency_ms = 2_000..4_000;
+    world.offer(10, 10_000);
+    for latency_ms in (4_000..10_000).step_by(500) {
+        world.latency_ms = latency_ms..latency_ms + 2_000;
+        world.offer(10, 1_000);
+    }
+    world.offer(10, 20_000);
+    world.drain();
+    assert!(world.repeats() < 0.02, "{}", world.repeats());
+}

@@ -84,7 +84,7 @@ fn f11_nor_can_they_by_refusing_it_in_a_lasting_overload() {
         for _ in 0..40_000 {
             world.pour(3_000 + world.endings.len() - world.submitted_at_ms.len(), 1);
         }
-        assert!(world.dispatcher.balancer.overloaded_for > Duration::from_secs(30));
+        assert!(world.dispatcher.backlog.age() > Duration::from_secs(30));
         world.drain();
         assert!(world.latency_ms(1.0, 0) < 12_000, "{}", world.latency_ms(1.0, 0));
     }

@@ -89,6 +89,7 @@ pub struct World {
     pub submitted_at_ms: Vec<u64>,
     /// For each transfer that has ended, its latency or its failure.
     pub endings: BTreeMap<usize, Result<u64, Failure>>,
+    pub failed_at_ms: BTreeMap<usize, u64>,
     pub dispatcher: Dispatcher<usize>,
     start: Instant,
     events: BTreeMap<u64, Vec<Event>>,
@@ -123,6 +124,7 @@ impl World {
             ms_per_slot: 0,
             submitted_at_ms: Vec::new(),
             endings: BTreeMap::new(),
+            failed_at_ms: BTreeMap::new(),
             dispatcher: Dispatcher::new(size, (size - 1) / 3, parameters, seed, start),
             start,
             events: BTreeMap::new(),
@@ -282,6 +284,7 @@ impl World {
             if self.insists && is_busy && self.now() < self.deadline(number) {
                 self.hand_in(number, 0, number);
             } else {
+                self.failed_at_ms.insert(number, self.now_ms);
                 self.end(number, Err(failure));
             }
         }
