@@ -28,7 +28,7 @@ pub struct Config {
     pub serve_bytes_per_s: u64,
     /// What a read takes of that at least, however small the batch.
     pub least_read_bytes: u64,
-    /// The capacity until one has been measured (D2).
+    /// The least rate that a window is sized for (D2).
     pub first_capacity_bytes_per_s: u64,
 }
 

@@ -31,7 +31,6 @@ pub(crate) struct Intake {
     started_at: VecDeque<Uptime>,
     /// Since when batches have waited because the workers have all that they may.
     blocked_since: Option<Uptime>,
-    late_authors: usize,
     /// How many windows each author gets. While we catch up, batches that the
     /// others have long committed still look uncommitted to us. Refusing new
     /// ones for that would mean receiving them twice, and never gaining.
@@ -47,8 +46,6 @@ struct Account {
     /// Batches dated before this do not count towards the cap by date.
     connected_at: Timestamp,
     banned_until: Uptime,
-    /// When its last push came, if that was late.
-    late_at: Option<Uptime>,
     /// When its last push came, and how long that had waited on its way.
     last_push: (Uptime, Duration),
     /// The least age at which a push has come. It holds the difference between our clocks.
@@ -65,7 +62,6 @@ impl Intake {
             last_date: never,
             connected_at: never,
             banned_until: Uptime(0),
-            late_at: None,
             last_push: Default::default(),
             least_age: Duration::MAX,
         };
@@ -77,7 +73,6 @@ impl Intake {
             checking_bytes: 0,
             started_at: VecDeque::new(),
             blocked_since: None,
-            late_authors: 0,
             windows: 1,
         }
     }
@@ -131,37 +126,26 @@ impl Intake {
     /// Notes whether a push has waited on its way, which takes half of `round_trip` (D2).
     pub fn note_arrival(&mut self, step: &Step, header: &BatchHeader, round_trip: Duration) {
         let age = step.clocks.ledger.since(header.not_before);
-        let Account { late_at, least_age, last_push, .. } =
-            &mut self.authors[header.author.as_usize()];
+        let Account { least_age, last_push, .. } = &mut self.authors[header.author.as_usize()];
         *least_age = age.min(*least_age);
         *last_push = (step.now, age.saturating_sub(round_trip.max(*least_age)));
-        let is_late = age > round_trip.max(*least_age) + step.limits.patience();
-        self.late_authors =
-            self.late_authors + usize::from(is_late) - usize::from(late_at.is_some());
-        *late_at = is_late.then_some(step.now);
     }
 
-    /// How long the last pushes of half of the live authors had waited on their way. That is more
-    /// than f, so liars cannot raise it.
+    /// How long the last pushes of half of the live authors had waited on their way. Liars are too
+    /// few to raise it, even together with one slow author.
     pub fn lateness(&self, now: Uptime, limits: &Limits) -> Duration {
-        let (is_recent, half) = (|at| now < at + limits.horizon, limits.live_authors / 2);
+        let count = (limits.live_authors / 2 + 2).min(limits.size.div_ceil(2));
+        let is_recent = |at| now < at + limits.horizon;
         let pushes = self.authors.iter().map(|it| it.last_push).filter(|&(at, _)| is_recent(at));
         let mut all: Vec<_> = pushes.map(|(_, lateness)| lateness).collect();
         all.sort_unstable();
-        all.into_iter().nth_back(half).unwrap_or_default()
+        all.into_iter().nth_back(count - 1).unwrap_or_default()
     }
 
-    /// How many authors' last pushes were late.
-    pub fn late_authors(&self) -> usize {
-        self.late_authors
-    }
-
-    /// Forgets the authors that have pushed nothing for a period. Call it once in each.
-    pub fn forget_lateness(&mut self, step: &Step) {
+    /// Call it once in each period.
+    pub fn allow_for_drift(&mut self) {
         for account in &mut self.authors {
             account.least_age = account.least_age.saturating_add(DRIFT_PER_PERIOD);
-            let old = account.late_at.take_if(|at| *at + step.limits.period() < step.now);
-            self.late_authors -= usize::from(old.is_some());
         }
     }
 
@@ -187,11 +171,11 @@ impl Intake {
     }
 
     /// The batch to check next, if the workers can take another. An author that has had its whole
-    /// window gets only what would otherwise be idle, so it is held back if work has lately queued (D20).
+    /// window is held back, unless this validator has time to spare (D20).
     pub fn next(
         &mut self,
         step: &Step,
-        (window_bytes, has_queued): (u64, bool),
+        (window_bytes, is_at_ease): (u64, bool),
         unexecuted_bytes: impl Fn(ValidatorIndex) -> u64,
     ) -> Option<BatchDigest> {
         let is_covered = |author| {
@@ -201,7 +185,7 @@ impl Intake {
             unexecuted_bytes(author).saturating_sub(waiting_bytes) < window_bytes
                 || (is_overdue && waiting_bytes <= window_bytes)
         };
-        let is_idle = !has_queued && self.checking_bytes < window_bytes;
+        let is_idle = is_at_ease && self.checking_bytes < window_bytes;
         let author = self.waiting.sources().find(|&author| is_idle || is_covered(author));
         if author.is_some() && self.checking_bytes >= step.limits.config.checking_bytes {
             self.blocked_since.get_or_insert(step.now);

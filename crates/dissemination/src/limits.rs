@@ -17,15 +17,17 @@ const HORIZON_BEYOND_INTERVALS: Duration = Duration::from_millis(1_250);
 /// A step is at least one interval of each kind, so on small machines all grow in proportion.
 const STEPS: u32 = 4;
 
-/// The most that a deadline must leave beyond the horizon (D1). With very long intervals, more would
-/// refuse much that is in time.
-const LONGEST_MARGIN: Duration = Duration::from_secs(1);
-
 /// No batch is late sooner than this, so an author seals at most two bundles a second (D9).
 pub(crate) const LEAST_LATE_AFTER: Duration = Duration::from_millis(500);
 /// An author may need two such waits to replace its checkers (D8), and then two of the longest block
-/// intervals. That fits both P6 and the shortest life of a batch.
+/// intervals. That fits both P6 and the shortest life of a batch. With very long intervals every batch
+/// would be late, so it then grows, to a fifth of that life at most.
 const LONGEST_LATE_AFTER: Duration = Duration::from_secs(2);
+
+/// The part of a window that is used in about a step, under overload.
+pub(crate) fn step_bytes(window_bytes: u64) -> u64 {
+    window_bytes.div_ceil((2 * STEPS).into())
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Limits {
@@ -33,12 +35,9 @@ pub(crate) struct Limits {
     pub block_interval: Duration,
     /// The time between one author's batches (D3).
     pub batch_interval: Duration,
-    /// What this validator adds to the intervals of batches and of blocks, to keep up (D2). Each has
-    /// a fixed cost, and under overload a transfer waits for a horizon anyway.
-    pub pace: Duration,
     /// The least time between batches, even if they are full, so that blocks can carry them (D3).
     pub spacing_for_blocks: Duration,
-    /// How long a batch takes from sealing to execution when every window is full (D4).
+    /// The scale of every time in flow control: about the trip of a batch under overload (D2).
     pub horizon: Duration,
     /// See [`Parameters::timeout_factor`].
     timeout_factor: f64,
@@ -56,6 +55,8 @@ pub(crate) struct Limits {
     pub size: usize,
     /// How many members are alive and not known to lie, as of the last period. At least a quorum.
     pub live_authors: usize,
+    /// How many of those are slow, and so author next to nothing (D21).
+    pub slow_authors: usize,
     pub rate_bytes_per_s: u64,
     pub max_batch_bytes: u64,
     pub bundle_batches: usize,
@@ -73,7 +74,6 @@ impl Limits {
             config,
             block_interval: parameters.block_interval(),
             batch_interval,
-            pace: Duration::ZERO,
             spacing_for_blocks,
             horizon: (HORIZON_BEYOND_INTERVALS + batch_interval + 2 * parameters.block_interval())
                 .max(STEPS * (batch_interval + parameters.block_interval())),
@@ -87,6 +87,7 @@ impl Limits {
             me,
             size: committee.size(),
             live_authors: committee.size(),
+            slow_authors: 0,
             rate_bytes_per_s: parameters.author_rate_bytes_per_s,
             max_batch_bytes: parameters.max_batch_bytes.into(),
             bundle_batches: Bundle::max_batches(committee),
@@ -130,17 +131,12 @@ impl Limits {
         timeout.mul_f64(self.timeout_factor)
     }
 
-    /// The capacity until one has been measured (D2): what the cores suggest, or half of all caps.
+    /// The least rate that a window is sized for (D2): what the cores suggest, or half of all caps.
     pub fn first_bytes_per_s(&self) -> u64 {
         self.config.first_capacity_bytes_per_s.min(self.rate_bytes_per_s * self.size as u64 / 2)
     }
 
-    /// The same for at most two cores, since many say nothing of the disk and the network.
-    pub fn surely_bytes_per_s(&self) -> u64 {
-        self.first_bytes_per_s().min(Config::default().first_capacity_bytes_per_s / 2)
-    }
-
-    /// How long the capacity is measured at a time (D2).
+    /// The longest time between two grants (D4).
     pub fn period(&self) -> Duration {
         self.horizon * 2 / 3
     }
@@ -150,15 +146,22 @@ impl Limits {
         self.horizon / STEPS
     }
 
-    /// The same part of a window.
-    pub fn step_bytes(&self, window_bytes: u64) -> u64 {
-        window_bytes.div_ceil(STEPS.into())
+    /// The wait at which half of the widest window is granted (D2).
+    pub fn halving_wait(&self) -> Duration {
+        self.step() / 2
     }
 
-    /// How long a transfer takes from its arrival to its execution while room is scarce (D1). Once
-    /// work has queued for a while, it waits for its check and for a batch, and then for a horizon.
+    /// What is added to the intervals of batches and of blocks (D2). Each has a fixed cost, which
+    /// falls on the slowest of the quorum whoever makes it.
+    pub fn pace(&self) -> Duration {
+        self.quorum_delay.saturating_sub(self.patience()).min(self.step() / 2)
+    }
+
+    /// How long a transfer takes from its arrival to its execution while room is scarce (D1): a
+    /// step in the queue, and then the way of its batch.
     pub fn way_through(&self) -> Duration {
-        self.horizon + (3 * self.pace).min(LONGEST_MARGIN)
+        let intervals = self.batch_interval + 2 * self.block_interval + self.pace();
+        self.step() + intervals + 3 * self.quorum_round_trip + self.quorum_delay.min(self.horizon)
     }
 
     /// A client comes back before what is queued has run out.
@@ -208,8 +211,10 @@ impl Limits {
     }
 
     pub fn late_with(&self, quorum_delay: Duration) -> Duration {
-        (3 * (self.quorum_round_trip / 2 + self.block_interval + self.pace) + 2 * quorum_delay)
-            .clamp(LEAST_LATE_AFTER, LONGEST_LATE_AFTER)
+        let longest =
+            (STEPS * self.block_interval).min(self.batch_lifetime / 5).max(LONGEST_LATE_AFTER);
+        (3 * (self.quorum_round_trip / 2 + self.block_interval) + 2 * quorum_delay)
+            .clamp(LEAST_LATE_AFTER, longest)
     }
 
     /// A batch that takes longer than this to be proposed has queued on its way (D14).

@@ -48,7 +48,7 @@ const LONG_TIMEOUT_FACTOR: u32 = 3;
 #[derive(Debug)]
 pub(crate) struct Timing {
     config: Config,
-    /// What this machine adds to the time between blocks, to keep up (D2).
+    /// What is added to the time between blocks, so that the quorum keeps up (D2).
     pub pace: Duration,
     least_window: Duration,
     rounds_per_patient_election: u32,

@@ -118,6 +118,5 @@ fn p6_holds_when_a_bare_quorum_restarts_on_a_tenth_of_a_core() {
     let starved = |seed| Scenario::at_target(7, seed, 32).on_hosts(1).slower_by(10.0);
     let long =
         (0..3).map(|seed| gap_s(starved(seed), (8_000.0, 30.0), faults)).find(|&it| it >= 10);
-    assert!(long < Some(60), "worse than known-26: {long:?} s");
-    expect_failure("known-26", "no receipt", || assert_eq!(long, None, "no receipt for so long"));
+    assert_eq!(long, None, "no receipt for so long");
 }

@@ -72,15 +72,11 @@ fn p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap() {
 /// Every transfer names one validator, which cannot clear the backlog that outages and liars leave.
 #[test]
 fn p6_nor_behind_a_backlog_at_the_one_validator_that_all_transfers_name() {
-    let finding = (0..4).find_map(|luck| {
+    for luck in 0..4 {
         let mut scenario = Scenario::wide(7, 22_001_171);
         scenario.seed += 2 * luck;
-        let found = simulate(&scenario, None).violations;
-        let is_known = |it: &str| (25..35).any(|wait_s| it.contains(&format!("waited {wait_s}")));
-        assert!(found.iter().all(|it| is_known(&it.detail)), "{found:?}");
-        found.into_iter().next()
-    });
-    expect_failure("batches-4", "on a stable network", || assert_eq!(finding, None));
+        assert_sound(&simulate(&scenario, None));
+    }
 }
 
 /// Seven validators with the caps of a hundred, each offered twelve times its cap as in `glut`.

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use tidewater_scenario::{FaultKind, FaultPlan};
 use tidewater_simulator::{Run, Scenario, Situation, Summary, simulate};
-use tidewater_testkit::expect_failure;
 
 fn third_down() -> (Situation, Scenario) {
     let situation = Situation::named("starved-third-down").unwrap();
@@ -30,9 +29,7 @@ fn sound(scenario: &Scenario) -> Run {
 #[test]
 fn the_load_is_carried_in_time_with_a_third_down_and_three_starved_survivors() {
     let (situation, scenario) = third_down();
-    expect_failure("hosts-1", "settled_p99_s is", || {
-        assert_eq!(situation.simulate(&scenario, None).violations, []);
-    });
+    assert_eq!(situation.simulate(&scenario, None).violations, []);
 }
 
 /// So the test above shows the cost of a bare quorum, and not of too much load.

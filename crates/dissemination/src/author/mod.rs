@@ -25,7 +25,7 @@ use self::own_batches::OwnBatches;
 pub(crate) use self::own_batches::Unordered;
 use crate::action::Step;
 use crate::flow::Grants;
-use crate::limits::Limits;
+use crate::limits::{Limits, step_bytes};
 use crate::queue::{FairQueue, Pending, counted_batch_bytes};
 use crate::rate_cap::RateCap;
 use crate::{ClientId, Parcel, Room, Usage};
@@ -124,7 +124,7 @@ impl Author {
 
     /// What clients may still bring: as much as we can seal or hand off within a short wait (D1).
     pub fn room(&self, now: Uptime, limits: &Limits) -> Room {
-        let standing_bytes = limits.step_bytes(self.grants.window_bytes());
+        let standing_bytes = step_bytes(self.grants.window_bytes());
         let own_bytes = (self.sealable_bytes(limits) + standing_bytes).min(limits.soon_bytes());
         let most_bytes = if self.queue.next_wait(now) > limits.period() {
             0

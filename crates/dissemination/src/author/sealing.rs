@@ -7,7 +7,7 @@ use tidewater_protocol::{Batch, Committee, Now, Timestamp, Uptime, ValidatorInde
 use super::hand_off::Among;
 use super::{Author, Source};
 use crate::action::Step;
-use crate::limits::Limits;
+use crate::limits::{Limits, step_bytes};
 use crate::presence::Presence;
 use crate::queue::Pending;
 
@@ -51,7 +51,7 @@ impl Author {
         let (usual, per_bundle) = (limits.batch_interval, limits.bundle_batches as u32);
         let beyond = self.batches.unordered_count().saturating_sub(per_bundle);
         let each = (usual * beyond).min(limits.late_after() / per_bundle).max(usual);
-        (usual + each * beyond).max(limits.spacing_for_quota()).max(usual + limits.pace)
+        (usual + each * beyond).max(limits.spacing_for_quota()).max(usual + limits.pace())
     }
 
     /// Hands off what is more than our share, and seals a batch if one is due.
@@ -206,7 +206,7 @@ impl Author {
         if self.allowance.is_busier_than_others() {
             let soon = step.clocks.ledger + 2 * limits.batch_interval;
             let by_rate = limits.bytes_in(soon.since(self.rate.opens_at()));
-            let standing_bytes = limits.step_bytes(self.grants.window_bytes());
+            let standing_bytes = step_bytes(self.grants.window_bytes());
             let by_window = self.sealable_bytes(limits) + standing_bytes;
             kept_bytes = kept_bytes.min(by_rate).min(by_window).min(limits.soon_bytes() / 2);
             // Most of our clients' transfers take the extra hop anyway, and they need our cores.

@@ -15,11 +15,26 @@ use crate::{Action, Grant, Message};
 pub(crate) struct Granter {
     /// What has been executed of each author's since its last grant.
     freed_bytes: Vec<u64>,
+    /// The window that everyone was last told.
+    told_bytes: u64,
 }
 
 impl Granter {
-    pub fn new(limits: &Limits) -> Self {
-        Self { freed_bytes: vec![0; limits.size] }
+    pub fn new(limits: &Limits, told_bytes: u64) -> Self {
+        Self { freed_bytes: vec![0; limits.size], told_bytes }
+    }
+
+    pub fn forget_window(&mut self) {
+        self.told_bytes = 0;
+    }
+
+    /// Whether everyone must be told of this window, because it differs by over a quarter.
+    pub fn is_news(&mut self, window_bytes: u64) -> bool {
+        let is_news = window_bytes.abs_diff(self.told_bytes) > self.told_bytes / 4;
+        if is_news {
+            self.told_bytes = window_bytes;
+        }
+        is_news
     }
 
     pub fn batch_executed(&mut self, author: ValidatorIndex, header: &BatchHeader) {

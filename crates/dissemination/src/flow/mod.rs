@@ -1,8 +1,12 @@
-//! Flow control: each validator measures what it can carry (D2), and grants every author a window
-//! of that (D4). So work is taken on only if those who must do it have room for it.
+//! Flow control: each validator steers a window by how long work waits there (D2), and grants it to
+//! every author (D4). So work is taken on only if those who must do it have room for it.
 
-mod capacity;
+mod controller;
 mod grants;
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod tests;
 
-pub(crate) use self::capacity::Capacity;
+pub use self::controller::Controller;
 pub(crate) use self::grants::{Granter, Grants};

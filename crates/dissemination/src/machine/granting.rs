@@ -7,17 +7,16 @@ use tidewater_protocol::{BatchHeader, Block, Height, Uptime};
 use super::Dissemination;
 use crate::action::Step;
 use crate::fetch::BACKLOG_AFTER;
-use crate::{Grant, Room};
+use crate::limits::step_bytes;
+use crate::queue::counted_batch_bytes;
+use crate::{Controller, Grant, Room};
 
 /// How long the work has waited that other parts of the validator do.
 #[derive(Default)]
 pub(super) struct Waits {
-    pub is_execution_late: bool,
     pub execution_lag: Duration,
     /// Until when our own clients' transfers count as late for their checks.
     pub admission_late_until: Uptime,
-    /// When no work will have queued for a period.
-    pub calm_from: Uptime,
 }
 
 /// From the commit of a backlog until execution has caught up, or falls further behind (D4).
@@ -42,54 +41,59 @@ impl Dissemination {
 
     /// Says how far apart the dates are of the blocks that wait for the executor. Blocks that wait
     /// for a batch do not count, since liars can cause that.
-    pub fn set_execution_lag(&mut self, now: Uptime, lag: Duration) {
+    pub fn set_execution_lag(&mut self, lag: Duration) {
         self.waits.execution_lag = lag;
-        let is_late = lag > self.limits.patience();
-        if std::mem::replace(&mut self.waits.is_execution_late, is_late) != is_late {
-            self.capacity.observe(now);
-            self.note_queueing(now);
-        }
+    }
+
+    /// How long peers' batches have lately waited here (D2).
+    pub fn wait(&self) -> Duration {
+        self.controller.wait()
     }
 
     /// How long peers' batches wait here: on their way in, and for a check, a write and the executor.
-    pub fn wait(&self, now: Uptime) -> Duration {
+    pub(super) fn wait_at(&self, now: Uptime) -> Duration {
         let oldest = [self.intake.oldest_check(), self.writes.oldest()].into_iter().flatten();
         let inside: Duration = oldest.map(|since| now.since(since)).sum();
         self.intake.lateness(now, &self.limits) + inside + self.waits.execution_lag
     }
 
-    /// What this validator is taken to carry, for the next epoch to start from.
-    pub fn capacity_bytes_per_s(&self) -> u64 {
-        self.capacity.bytes_per_s()
+    /// What the next epoch starts from.
+    pub fn controller(&self) -> Controller {
+        self.controller
     }
 
-    /// The time between blocks that this validator has lately kept up with (D2).
+    /// What a leader adds to the time between blocks (D2).
     pub fn pace(&self) -> Duration {
-        self.limits.pace
+        self.limits.pace()
     }
 
     pub(super) fn grant(&self) -> Grant {
         let height = self.catch_up.map_or(self.executed, |it| it.committed);
-        Grant { height, window_bytes: self.capacity.window_bytes(&self.limits) }
+        Grant { height, window_bytes: self.controller.window_bytes(&self.limits) }
     }
 
-    /// Ends a period if that is due. Everyone then gets a grant, in case the last one was lost.
+    /// Everyone gets a grant in each period, in case the last one was lost, and when the window has
+    /// changed much.
     pub(super) fn measure(&mut self, step: &mut Step) {
-        self.capacity.observe(step.now);
-        if self.capacity.is_queueing(step.now) {
-            self.waits.calm_from = step.now + step.limits.period();
-        }
-        if self.capacity.end_period(step.now, &step.limits) {
+        if self.period_ends_at <= step.now {
+            self.period_ends_at = step.now + step.limits.period();
             self.limits.live_authors = self.presence.end_period(step.now);
-            self.limits.pace = self.capacity.pace;
-            self.intake.forget_lateness(step);
-            self.send_grants(step, 0);
+            self.limits.slow_authors = self.presence.slow.len().min(self.limits.live_authors / 2);
+            self.intake.allow_for_drift();
             step.limits.peers().for_each(|author| self.pause_if_far_ahead(step, author));
+            self.granter.forget_window();
+        } else if !self.controller.wants_wait(step.now, &step.limits) {
+            return;
+        }
+        self.controller.on_wait(step.now, self.wait_at(step.now), &step.limits);
+        if self.granter.is_news(self.grant().window_bytes) {
+            self.send_grants(step, 0);
         }
     }
 
     pub(super) fn count_executed(&mut self, step: &Step, height: Height, header: &BatchHeader) {
-        self.capacity.batch_executed(step, header);
+        let age = step.clocks.ledger.since(header.not_before);
+        self.controller.on_executed(step.now, counted_batch_bytes(header), age, &step.limits);
         if let Some(author) = self.limits.author_of(header) {
             self.granter.batch_executed(author, header);
         }
@@ -120,25 +124,12 @@ impl Dissemination {
             }
             it.committed <= height || lag.saturating_sub(it.least_lag) > step.limits.horizon
         });
-        self.send_grants(step, self.limits.step_bytes(self.grant().window_bytes));
+        self.send_grants(step, step_bytes(self.grant().window_bytes));
     }
 
     fn send_grants(&mut self, step: &mut Step, least_freed_bytes: u64) {
         let grant = self.grant();
         self.author.grants.insert(self.limits.me, grant);
         self.granter.send(step, grant, least_freed_bytes);
-    }
-
-    /// From when work queues that peers' batches add to, unless some of it finishes first.
-    pub(super) fn queues_from(&self) -> Uptime {
-        let oldest = self.intake.oldest_check().into_iter().chain(self.writes.oldest()).min();
-        let from = oldest.map_or(Uptime::NEVER, |since| since + self.limits.patience());
-        if self.waits.is_execution_late { Uptime(0) } else { from }
-    }
-
-    pub(super) fn note_queueing(&mut self, now: Uptime) {
-        let is_late = 2 * self.intake.late_authors() >= self.limits.size
-            || now < self.waits.admission_late_until;
-        self.capacity.set_queues_from(if is_late { now } else { self.queues_from() });
     }
 }

@@ -21,7 +21,7 @@ use crate::action::Step;
 use crate::author::Author;
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
-use crate::flow::{Capacity, Granter, Grants};
+use crate::flow::{Controller, Granter, Grants};
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
 use crate::job::Finding;
@@ -48,8 +48,8 @@ pub struct Restored {
     pub executed: Vec<BatchHeader>,
     /// The timestamp of the last executed block.
     pub executed_at: Timestamp,
-    /// The capacity that the last epoch ended with (D2).
-    pub capacity_bytes_per_s: Option<u64>,
+    /// The controller that the last epoch ended with (D2).
+    pub controller: Option<Controller>,
     /// Whether its operator has accepted a loss in this epoch.
     pub has_accepted_loss: bool,
 }
@@ -63,8 +63,6 @@ pub struct Status {
     pub in_flight_bytes: u64,
     /// Transfers handed to other authors that have not been executed.
     pub handed_off_bytes: u64,
-    /// What this validator has found that it can carry.
-    pub capacity_bytes_per_s: u64,
     /// See [`Dissemination::wait`].
     pub wait: Duration,
     /// The window that it gives each author.
@@ -88,8 +86,9 @@ pub struct Dissemination {
     author: Author,
     holdings: Holdings,
     intake: Intake,
-    capacity: Capacity,
+    controller: Controller,
     granter: Granter,
+    period_ends_at: Uptime,
     waits: Waits,
     /// The last block that has been executed since the start.
     executed: Height,
@@ -124,9 +123,9 @@ impl Dissemination {
             holdings.raise(header.digest(), header, Stage::Unordered).payload = Payload::Stored;
             out.extend(limits.author_of(header).map(|_| Action::Vouch(*header)));
         }
-        let bytes_per_s = restored.capacity_bytes_per_s.unwrap_or(limits.first_bytes_per_s());
-        let capacity = Capacity::new(now.uptime, bytes_per_s);
-        let grants = Grants::new(&limits, committee.quorum(), capacity.window_bytes(&limits));
+        let controller = restored.controller.unwrap_or(Controller::new(now.uptime));
+        let window_bytes = controller.window_bytes(&limits);
+        let grants = Grants::new(&limits, committee.quorum(), window_bytes);
         let mut author = Author::new(now, &limits, grants);
         let is_ours = |header: &&BatchHeader| limits.is_ours(header);
         restored.executed.iter().filter(is_ours).for_each(|own| author.recall(&limits, own));
@@ -143,8 +142,9 @@ impl Dissemination {
             author,
             holdings,
             intake: Intake::new(&limits),
-            capacity,
-            granter: Granter::new(&limits),
+            controller,
+            granter: Granter::new(&limits, window_bytes),
+            period_ends_at: now.uptime + limits.period(),
             waits: Waits::default(),
             executed: Height(0),
             catch_up: None,
@@ -316,7 +316,7 @@ impl Dissemination {
         self.limits.quorum_round_trip = round_trip;
     }
 
-    /// Says how long a quorum takes to vouch for a batch, beyond the time on the wire (D9).
+    /// Says how long a quorum takes to vouch for a batch, beyond the time on the wire (D2, D9).
     pub fn set_quorum_delay(&mut self, delay: Duration) {
         self.limits.quorum_delay = delay;
     }
@@ -371,8 +371,7 @@ impl Dissemination {
             queued_bytes: self.author.queued_bytes(),
             in_flight_bytes: self.author.in_flight_bytes(),
             handed_off_bytes: self.author.hand_off.unexecuted_bytes(),
-            capacity_bytes_per_s: self.capacity.bytes_per_s(),
-            wait: self.wait(self.capacity.observed_at),
+            wait: self.wait(),
             window_bytes: self.grant().window_bytes,
             granted_bytes: self.author.grants.window_bytes(),
             intake_bytes: self.intake.bytes(),
@@ -429,14 +428,13 @@ impl Dissemination {
         let may_ask = self.writes.has_room() && !self.stands_aside;
         self.fetcher.advance(step, &self.presence, may_ask);
         self.server.advance(step);
-        self.note_queueing(step.now);
         self.next_wake = self.earliest_timer(now);
         answer
     }
 
     fn earliest_timer(&self, now: Now) -> Uptime {
         let always = (self.chase_at())
-            .min(self.capacity.next_wake(&self.limits))
+            .min(self.period_ends_at)
             .min(self.writes.next_wake())
             .min(self.fetcher.next_wake())
             .min(self.server.next_wake());

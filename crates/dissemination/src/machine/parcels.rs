@@ -16,7 +16,7 @@ impl Dissemination {
             && self.writes.has_room()
             && !self.presence.is_slow(self.limits.me)
             && !self.has_accepted_loss
-            && step.now < self.queues_from()
+            && self.wait_at(step.now) <= step.limits.patience()
             && !self.intake.is_banned(step.now, from)
             && self.author.reserve_for_parcel(step, from, &parcel, reserved_bytes);
         if is_welcome {

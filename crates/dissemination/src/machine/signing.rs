@@ -118,7 +118,7 @@ impl Dissemination {
         }
         let round_trip = self.presence.round_trip(header.author).unwrap_or_default();
         self.intake.note_arrival(step, header, round_trip);
-        if step.now < self.waits.calm_from {
+        if !self.controller.is_at_ease(&step.limits) {
             self.pause_if_far_ahead(step, header.author);
         }
     }
@@ -168,7 +168,7 @@ impl Dissemination {
     }
 
     pub(super) fn start_checks(&mut self, step: &mut Step) {
-        let load = (self.grant().window_bytes, step.now < self.waits.calm_from);
+        let load = (self.grant().window_bytes, self.controller.is_at_ease(&step.limits));
         while self.writes.has_room()
             && let Some(digest) = self.intake.next(step, load, |author| match self.catch_up {
                 Some(_) => self.holdings.usage(author).bytes,

@@ -31,8 +31,12 @@ fn offer(cluster: &mut Cluster, authors: &[u16], tenths: usize) -> usize {
     count
 }
 
-fn capacity(cluster: &Cluster, at: u16) -> u64 {
-    cluster.status(at).capacity_bytes_per_s
+fn window(cluster: &Cluster, at: u16) -> u64 {
+    cluster.status(at).window_bytes
+}
+
+fn is_waiting(cluster: &Cluster, at: u16) -> bool {
+    cluster.status(at).wait > ms(0)
 }
 
 fn grant(cluster: &mut Cluster, from: u16, window_bytes: u64) {
@@ -40,22 +44,23 @@ fn grant(cluster: &mut Cluster, from: u16, window_bytes: u64) {
 }
 
 #[test]
-fn d2_capacity_is_twice_what_is_carried_and_falls_only_while_work_queues() {
+fn d2_the_window_grows_with_what_is_carried_and_falls_only_while_work_waits() {
     let mut cluster = four();
-    offer(&mut cluster, &[0, 1, 2, 3], 30);
-    let loaded = capacity(&cluster, 3);
-    assert!((3_900_000..4_500_000).contains(&loaded), "{loaded}");
+    let first = window(&cluster, 3);
+    offer(&mut cluster, &[0, 1, 2, 3], 100);
+    let loaded = window(&cluster, 3);
+    assert!((first * 5 / 2..first * 9 / 2).contains(&loaded), "{loaded} after {first}");
     cluster.run(ms(10_000));
-    assert_eq!(capacity(&cluster, 3), loaded, "an idle time says nothing");
+    assert!(window(&cluster, 3) >= loaded * 3 / 4, "an idle time says nothing");
 
     cluster.set_disk(3, Disk::Stuck);
     offer(&mut cluster, &[0, 1, 2], 30);
-    assert_eq!(capacity(&cluster, 3), CAP_BYTES_PER_S, "half of the first guess");
-    assert!(capacity(&cluster, 0) >= loaded && cluster.status(0).granted_bytes > loaded / 4);
+    assert!(window(&cluster, 3) < loaded / 3);
+    assert!(cluster.status(0).granted_bytes > loaded / 2, "a quorum can do without it");
 }
 
 #[test]
-fn d2_batches_are_spaced_out_while_work_queues_and_no_longer() {
+fn d2_batches_are_spaced_out_while_the_quorum_is_slow_and_no_longer() {
     let mut cluster = four();
     let batches_in_a_second = |cluster: &mut Cluster| {
         let before = cluster.batches_by(3).len();
@@ -67,11 +72,9 @@ fn d2_batches_are_spaced_out_while_work_queues_and_no_longer() {
         cluster.batches_by(3).len() - before
     };
     assert!(batches_in_a_second(&mut cluster) > 40);
-    cluster.set_disk(3, Disk::Stuck);
-    offer(&mut cluster, &[0], 30);
+    cluster.input(3, |machine, _, _| machine.set_quorum_delay(ms(250)));
     assert!((4..8).contains(&batches_in_a_second(&mut cluster)));
-    cluster.set_disk(3, Disk::Prompt);
-    cluster.run(ms(3_000));
+    cluster.input(3, |machine, _, _| machine.set_quorum_delay(ms(50)));
     assert!(batches_in_a_second(&mut cluster) > 40);
 }
 
@@ -90,8 +93,7 @@ fn d2_the_pace_adds_to_a_long_interval_too_and_to_the_time_that_a_deadline_must_
         (cluster.batches_by(3).len() - before, horizon)
     };
     let calm = batches_and_horizon(&mut cluster);
-    cluster.set_disk(3, Disk::Stuck);
-    offer(&mut cluster, &[0], 50);
+    cluster.input(3, |machine, _, _| machine.set_quorum_delay(ms(400)));
     let paced = batches_and_horizon(&mut cluster);
     assert!(calm.0 >= 9 && paced.0 <= 7 && paced.1 > calm.1 * 4 / 3, "{calm:?}, {paced:?}");
 }
@@ -116,6 +118,8 @@ fn d1_an_author_expects_a_wait_only_while_it_has_transfers_under_way() {
         cluster.input(0, |machine, now, _| machine.room(now.uptime).horizon)
     };
     cluster.submit_one(0);
+    assert!(horizon(&mut cluster) > ms(300));
+    cluster.input(0, |machine, _, _| machine.set_quorum_delay(ms(800)));
     assert!(horizon(&mut cluster) > ms(1_250));
     cluster.run(ms(1_000));
     assert_eq!(horizon(&mut cluster), ms(0));
@@ -124,22 +128,22 @@ fn d1_an_author_expects_a_wait_only_while_it_has_transfers_under_way() {
 #[test]
 fn d2_a_wait_for_batches_that_are_withheld_and_the_catch_up_after_it_say_nothing() {
     let mut cluster = four();
-    let first = capacity(&cluster, 3);
+    let first = window(&cluster, 3);
     cluster.lose(|sent| sent.to == 3);
     offer(&mut cluster, &[0, 1, 2], 50);
     cluster.run(ms(5_000));
-    assert!(cluster.nodes[3].log.is_empty() && capacity(&cluster, 3) == first);
+    assert!(cluster.nodes[3].log.is_empty() && !is_waiting(&cluster, 3));
     cluster.heal();
     cluster.run(ms(5_000));
-    assert_eq!((cluster.nodes[3].log.len(), capacity(&cluster, 3)), (15_000, first));
+    assert_eq!(cluster.nodes[3].log.len(), 15_000);
+    assert!(window(&cluster, 3) <= first * 4 / 3, "shared among a quorum at least");
 }
 
 /// Or f liars and one honest clock that is slow would have all work queue everywhere, for good.
 #[test]
 fn d2_a_push_is_late_only_if_its_author_has_been_quicker() {
-    for (first_age_ms, has_fallen) in [(0, true), (800, false)] {
+    for (first_age_ms, is_late) in [(0, true), (800, false)] {
         let mut cluster = four();
-        let first = capacity(&cluster, 0);
         cluster.lose(|_| true);
         for (tenth, author) in (0..30).flat_map(|tenth| [(tenth, 1), (tenth, 2)]) {
             let date = cluster.now - ms(if tenth == 0 { first_age_ms } else { 800 });
@@ -148,15 +152,14 @@ fn d2_a_push_is_late_only_if_its_author_has_been_quicker() {
             cluster.deliver(author, 0, Message::Push(batch));
             cluster.wait(ms(50));
         }
-        assert_eq!(capacity(&cluster, 0) < first, has_fallen, "first after {first_age_ms} ms");
+        assert_eq!(is_waiting(&cluster, 0), is_late, "first after {first_age_ms} ms");
     }
 }
 
 #[test]
-fn d2_liars_and_one_slow_author_do_not_lower_our_capacity() {
-    for (late_authors, has_fallen) in [(4, false), (6, true)] {
+fn d2_liars_and_one_slow_author_do_not_make_work_seem_to_wait() {
+    for (late_authors, is_late) in [(4, false), (6, true)] {
         let mut cluster = Cluster::new(10);
-        let first = capacity(&cluster, 0);
         cluster.lose(|_| true);
         for age_ms in [0].into_iter().chain([400; 6]) {
             for author in 1..=late_authors {
@@ -166,7 +169,7 @@ fn d2_liars_and_one_slow_author_do_not_lower_our_capacity() {
             }
             cluster.wait(ms(500));
         }
-        assert_eq!(capacity(&cluster, 0) < first, has_fallen, "{late_authors} are late");
+        assert_eq!(is_waiting(&cluster, 0), is_late, "{late_authors} are late");
     }
 }
 
@@ -370,7 +373,7 @@ fn d4_a_backlog_closes_no_window_and_holds_no_live_push_back() {
         let block = cluster.propose();
         cluster.wait(age);
         cluster.finalize(block.clone());
-        cluster.input(0, |machine, now, _| machine.set_execution_lag(now.uptime, ms(3_000)));
+        cluster.input(0, |machine, _, _| machine.set_execution_lag(ms(3_000)));
         cluster.wait(ms(2_000));
 
         let vouched = cluster.vouches_by(0);
@@ -426,12 +429,6 @@ fn d18_a_helper_that_catches_up_need_not_execute_parcels_before_it_takes_more() 
     }
 }
 
-fn last_window(cluster: &Cluster, from: u16) -> u64 {
-    let last = cluster.sent_of("grant").filter(|it| it.from == from).last().unwrap();
-    let Message::Grant(Grant { window_bytes, .. }) = last.message else { unreachable!() };
-    window_bytes
-}
-
 /// Each liar first shows a quick push, and then dates every further one earlier.
 #[test]
 fn d2_backdated_pushes_shrink_no_window_even_if_only_liars_push() {
@@ -446,7 +443,7 @@ fn d2_backdated_pushes_shrink_no_window_even_if_only_liars_push() {
             }
             cluster.wait(ms(200));
         }
-        last_window(&cluster, 0)
+        window(&cluster, 0)
     };
     assert!(window_after(150) >= window_after(0));
 }

@@ -127,8 +127,6 @@ impl Readings {
         page.gauge("queued_bytes", "Admitted, not yet in a batch.", batches.queued_bytes as f64)?;
         page.gauge("in_flight_bytes", "Our unexecuted batches.", batches.in_flight_bytes as f64)?;
         page.gauge("handed_off_bytes", "With other authors.", batches.handed_off_bytes as f64)?;
-        let capacity = batches.capacity_bytes_per_s as f64;
-        page.gauge("capacity_bytes_per_second", "What this validator can carry.", capacity)?;
         let wait_s = batches.wait.as_secs_f64();
         page.gauge("batch_wait_seconds", "How long peers' batches wait here.", wait_s)?;
         page.gauge(

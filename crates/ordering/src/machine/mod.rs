@@ -133,7 +133,7 @@ impl Ordering {
         self.view.peers.note_execution_lag(lag);
     }
 
-    /// Tells how much further apart blocks should be, because work queues here (L2).
+    /// Tells how much further apart blocks should be, because the quorum is slow (L2).
     pub fn set_pace(&mut self, pace: Duration) {
         self.view.timing.pace = pace;
     }

@@ -47,7 +47,7 @@ pub struct Carryover {
     /// Committed, and not seen executed.
     pub(crate) blocks: Vec<Arc<Block>>,
     /// As it was last measured (D2).
-    pub(crate) capacity_bytes_per_s: Option<u64>,
+    pub(crate) controller: Option<tidewater_dissemination::Controller>,
     pub(crate) vitals: ReadinessTracker,
     pub(crate) refill_blocks: Option<u64>,
     pub(crate) turn: Turn,

@@ -78,7 +78,7 @@ impl Validator {
             transfers: self.dissemination.unfinished(),
             batches: self.dissemination.unexecuted_batches(),
             blocks: self.chain.unexecuted().cloned().collect(),
-            capacity_bytes_per_s: Some(self.dissemination.capacity_bytes_per_s()),
+            controller: Some(self.dissemination.controller()),
             vitals: self.vitals.clone(),
             refill_blocks: self.wholeness.refill_blocks(),
             turn: self.wholeness.turn.clone(),

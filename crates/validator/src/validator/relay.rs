@@ -23,7 +23,7 @@ impl Validator {
         self.review_recovery();
         self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
         self.prove_prefix(actions);
-        self.dissemination.set_execution_lag(now, self.chain.executor_lag());
+        self.dissemination.set_execution_lag(self.chain.executor_lag());
         if let Some(ordering) = &mut self.ordering {
             self.dissemination.set_leader(ordering.next_proposer());
             let (committed, executed) = (self.chain.committed(), self.chain.executed());

@@ -141,7 +141,7 @@ fn for_dissemination(restored: &Restored) -> dissemination::Restored {
         unexecuted: restored.unexecuted_batches.iter().copied().chain(carried).collect(),
         executed: executed.collect(),
         executed_at: restored.executed_timestamp,
-        capacity_bytes_per_s: restored.carryover.capacity_bytes_per_s,
+        controller: restored.carryover.controller,
         has_accepted_loss: restored.has_accepted_loss,
     }
 }
