@@ -147,7 +147,7 @@ These held too:
 - Seizures: repeats, a race of six, a cancellation, and the seized wallet's own payment under the same reference.
 - A feed without a validator that had 140,000 credits to catch up with, through three kills and a handover.
 
-**A stated answer that can mislead.** A repeat of a paid transaction gets `RJCT` with `AM05` if its `EndToEndId` has become `NOTPROVIDED`, or if it has no UETR and has gained a date. The gateway's page counts those as differences.
+**A stated answer that can mislead.** A repeat of a paid transaction gets `RJCT` with `AM05` if its `EndToEndId` has become `NOTPROVIDED`, or if it has no UETR and has gained a date. It is `PDNG` since ([twins-1](bugs/twins-1-rejections-of-paid-debts.md)).
 
 ### The connector in operation
 

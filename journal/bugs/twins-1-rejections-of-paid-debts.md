@@ -15,6 +15,8 @@
 An invalid transaction that differs from the payment under its UETR is `PDNG`, since the damage may be the only difference.
 So two tests of `GatewayTest` expect `PDNG` where they expected `AM05`. Both still require that such a copy is not called paid.
 
+A sound repeat that had lost or gained its `EndToEndId` or its date got `AM05` too, as the manual said. That is `PDNG` now: a detail that one of the two lacks is no difference that we know of.
+
 **Rejected:** treating an unreadable amount as not given. An account with a stray space would be the next case.
 
 **Tests.** `aDamagedCopyOfWhatIsPaidIsNotRejected`, and `aRejectionWithoutMarksIsNotToldOnceItsTwinIsPaid`.

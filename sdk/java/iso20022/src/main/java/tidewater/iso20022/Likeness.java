@@ -45,6 +45,8 @@ record Likeness(Bank bank) {
       return Optional.empty();
     } else if (bank.memos().agreesButForTheBank(copy, copy.reference(), paid.memo())) {
       return Optional.of("this UETR was paid to a bank of another name; list CdtrAgt in the settings");
+    } else if (bank.memos().agreesButForALostId(copy, paid.memo())) {
+      return Optional.of("this UETR was paid with or without an EndToEndId or a date; give it as then, or with a new UETR");
     }
     return Optional.of("this UETR was paid with other names or text; spell them as then, or give it a new UETR")
         .filter(it -> bank.memos().agreesButForNames(copy, copy.reference(), paid.memo()));

@@ -167,6 +167,17 @@ final class Memo {
     return hidesItsTerms(copy, reference, memo) || agreesButFor(ignored.collect(Collectors.toSet()), copy, reference, memo);
   }
 
+  /** As {@link #agreesButForNames} under its own key, but one of the two lacks the EndToEndId or the date. */
+  boolean agreesButForALostId(Copy copy, Bytes memo) {
+    Part it = copy.transaction();
+    var undated = Instruction.texts(it, "PmtId/EndToEndId").flatMap(id -> spellings(copy, ID_PLACE, id + "\n", true));
+    boolean lacksOne =
+        !copy.ids().hasEndToEnd()
+            || Ids.in(memo).filter(ids -> !ids.hasEndToEnd()).isPresent()
+            || !copy.hasUetr() && memo.size() == FULL_BYTES && (Instruction.date(it).isEmpty() || hasTag(memo, copy.reference(), ID_PLACE, undated));
+    return lacksOne && !hidesItsTerms(copy, copy.reference(), memo) && mayHaveItsTerms(copy, copy.reference(), memo, false);
+  }
+
   boolean mayHaveItsSum(Copy copy, String reference, Bytes memo) {
     var ignored = IntStream.range(CURRENCY_PLACE + 1, MOST_TAGS).boxed();
     return hidesItsTerms(copy, reference, memo) || agreesButFor(ignored.collect(Collectors.toSet()), copy, reference, memo);
