@@ -66,8 +66,6 @@ pub(crate) struct Author {
     rate: RateCap<Timestamp>,
     started_at: Timestamp,
     sealed_at: Timestamp,
-    /// What our batches have lately taken from sealing to execution.
-    pub trip: std::time::Duration,
 }
 
 impl Author {
@@ -89,7 +87,6 @@ impl Author {
             rate: RateCap::for_sealing(now.ledger, limits),
             started_at: now.ledger,
             sealed_at: Timestamp(0),
-            trip: std::time::Duration::ZERO,
         }
     }
 
@@ -128,9 +125,7 @@ impl Author {
     /// What clients may still bring: as much as we can seal or hand off within a short wait (D1).
     pub fn room(&self, now: Uptime, limits: &Limits) -> Room {
         let standing_bytes = step_bytes(self.grants.window_bytes());
-        let own_bytes = (self.sealable_bytes(limits) + standing_bytes)
-            .min(limits.soon_bytes())
-            .min(self.spread_bytes(limits.step()));
+        let own_bytes = (self.sealable_bytes(limits) + standing_bytes).min(limits.soon_bytes());
         let most_bytes = if self.queue.next_wait(now) > limits.period() {
             0
         } else {

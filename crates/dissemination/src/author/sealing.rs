@@ -29,9 +29,7 @@ impl Author {
         }
         // Two batches of ours never have the same date, and so never the same digest.
         let earliest = self.rate.opens_at().max(self.sealed_at + Duration::from_micros(1));
-        let usual_bytes = size_bytes
-            .min(limits.batch_bytes(self.interval(limits)))
-            .min(self.spread_bytes(self.interval(limits)));
+        let usual_bytes = size_bytes.min(limits.batch_bytes(self.interval(limits)));
         let earliest = earliest.max(self.spaced_from() + limits.spacing_for(usual_bytes));
         let is_full = usual_bytes == limits.max_batch_bytes;
         earliest.max(if is_full {
@@ -39,11 +37,6 @@ impl Author {
         } else {
             limits.on_beat(self.sealed_at + self.interval(limits))
         })
-    }
-
-    /// The part of the window that is due in `time`, if it is spread evenly over a trip.
-    pub(super) fn spread_bytes(&self, time: Duration) -> u64 {
-        ((self.grants.window_bytes() as f64 * time.div_duration_f64(self.trip)) as u64).max(1)
     }
 
     /// We may have sealed a batch just before a restart, and know nothing of it.
@@ -112,9 +105,7 @@ impl Author {
         // the rate cap does not count: a larger batch would only make the next wait longer.
         let free_from = self.spaced_from().max(self.rate.opens_at());
         let waited = step.clocks.ledger.since(free_from).min(limits.step());
-        let batch_bytes = limits.batch_bytes(waited.max(self.interval(limits))).min(
-            self.spread_bytes(waited.clamp(self.interval(limits), self.interval(limits) * 3 / 2)),
-        );
+        let batch_bytes = limits.batch_bytes(waited.max(self.interval(limits)));
         let clients_bytes = self.clients_bytes();
         let mut taken = self.queue.take(batch_bytes.min(self.sealable_bytes(limits)), |_| true);
         if taken.is_empty() {

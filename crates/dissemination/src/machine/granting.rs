@@ -98,7 +98,6 @@ impl Dissemination {
             self.granter.batch_executed(author, header);
         }
         if self.limits.is_ours(header) {
-            self.author.trip = (self.author.trip * 7 + age.min(step.limits.horizon)) / 8;
             self.author.grants.own_batch_executed(step, height, header);
         }
     }
