@@ -52,7 +52,8 @@ impl Members {
             }
             Input::Message { from, message: Message::Ordering(Vote(ref vote)) } => {
                 // A handover keeps the links, so only a first vote shows that a peer has entered the epoch.
-                if self.attendance.on_vote(now, from, vote.statement.block.rank()) {
+                let is_first = self.attendance.on_vote(now, from, vote.statement.block.rank());
+                if is_first {
                     self.tell_release(from, actions);
                 }
             }
