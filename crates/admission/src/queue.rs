@@ -99,10 +99,7 @@ impl<C: Clone> Queue<C> {
             let size_bytes: usize =
                 part.iter().map(|(_, transfer)| Room::bytes_for(transfer)).sum();
             self.used_bytes += size_bytes;
-            let was_short = self.is_short();
             self.waiting_weight += weight(part);
-            // The worker that was called may be long in coming, and so many gain little by waiting.
-            self.is_worker_called &= self.is_short() || !was_short;
             let origin = Origin {
                 client,
                 connection: connection.clone(),
@@ -149,7 +146,7 @@ impl<C: Clone> Queue<C> {
 
     /// Whether so few wait that checking more with them would be much cheaper.
     pub fn is_short(&self) -> bool {
-        self.waiting_weight < self.group_transfers / 2
+        self.waiting_weight < self.group_transfers / 4
     }
 
     /// The worker that was called has come. It gets a group, with each client's submissions together.

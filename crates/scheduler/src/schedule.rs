@@ -8,7 +8,7 @@ use crate::{FLOOR_BURST, Turns};
 const FLOOR_PARTS: u32 = 8;
 /// A worker takes further checks of a rank until it has this many client signatures, or tasks. More
 /// would save little, and keep the first batch waiting and other workers idle.
-const ENOUGH_SIGNATURES: f64 = 1_024.0;
+const ENOUGH_SIGNATURES: f64 = 512.0;
 const MAX_TASKS_AT_ONCE: usize = 32;
 
 /// A kind of task. The first goes first.
@@ -182,7 +182,7 @@ mod tests {
         let (mut schedule, [flooder, honest]) = (Schedule::new(1), [1, 2].map(ValidatorIndex));
         (0..100).for_each(|_| schedule.push(Rank::Batches, Some(flooder), flooder));
         schedule.push(Rank::Batches, Some(honest), honest);
-        let (_shift, group) = schedule.begin(Uptime::BOOT, |_| 400.0).unwrap();
+        let (_shift, group) = schedule.begin(Uptime::BOOT, |_| 200.0).unwrap();
         assert_eq!(group, [flooder, honest, flooder]);
     }
 }
