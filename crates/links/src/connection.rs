@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use futures_util::stream::FuturesUnordered;
@@ -15,7 +15,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::frame::{EPOCH_BYTES, HEADER_BYTES, Header};
 use crate::heartbeat::Heartbeat;
-use crate::link::{Link, PeerLinks};
+use crate::link::{Link, PeerLinks, Terms};
+use crate::rekeying::{Keys, Proof};
 use crate::renewal::Renewal;
 use crate::socket::{Controls, Stream};
 use crate::{Credit, Delivery, Frame, MAX_GUEST_FRAME_BYTES, spare};
@@ -24,6 +25,10 @@ use crate::{Credit, Delivery, Frame, MAX_GUEST_FRAME_BYTES, spare};
 const LONG_FRAME_BYTES: usize = 256 << 10;
 /// How much of a long frame the receiver is shown ahead of the rest.
 const OPENING_BYTES: usize = 128;
+
+/// How long one end of a connection waits for the other to enter an epoch too. It is well within
+/// the time after which a silent peer is given up.
+const HANDOVER_SKEW: Duration = Duration::from_secs(2);
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +43,8 @@ pub(crate) enum Ended {
     KeyRefused,
     #[error("the peer left the committee in the middle of a long frame")]
     Left,
+    #[error("the peer has a new key, and has not proven it")]
+    Unproven,
     #[error("the peer fell silent")]
     Silent,
     #[error("the control lane ended")]
@@ -62,6 +69,7 @@ struct Connection<'a> {
     link: &'a Link,
     heartbeat: Heartbeat,
     controls: Controls,
+    keys: Keys,
     /// Only on live lanes with BBR.
     renewal: Option<Mutex<Renewal>>,
 }
@@ -69,15 +77,16 @@ struct Connection<'a> {
 /// Runs `stream` as the connection of `lane` to `peer`. Dropping the future closes it.
 pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
     let link = peer.lane(lane);
-    let controls = match Controls::of(&stream) {
-        Ok(controls) => controls,
+    let keys = Keys::of(&stream, peer.terms.borrow().own.clone());
+    let (controls, keys) = match keys.and_then(|keys| Ok((Controls::of(&stream)?, keys))) {
+        Ok(both) => both,
         Err(error) => return tracing::warn!(peer = %peer.id(), %error, "cannot keep a connection"),
     };
     // Repair wants all that its path can carry, and nobody's vote waits for it.
     let is_renewed = lane != Lane::Repair && controls.has_bbr();
     let renewal = is_renewed.then(|| Mutex::new(Renewal::new(Instant::now())));
     let connection =
-        Connection { peer, lane, link, heartbeat: Heartbeat::new(), controls, renewal };
+        Connection { peer, lane, link, heartbeat: Heartbeat::new(), controls, keys, renewal };
     let (reader, writer) = tokio::io::split(stream);
     let reset = peer.reset.notified();
     let _up = peer.mark_up(lane);
@@ -86,6 +95,7 @@ pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
         connection.read_until_shut(reader).map(|Err(reason)| reason).boxed(),
         connection.write(writer).map(|Err(reason)| reason).boxed(),
         reset.map(|()| Ended::Reset).boxed(),
+        connection.until_unproven().boxed(),
     ]);
     parts.push(match lane {
         Lane::Control => connection.until_silent().boxed(),
@@ -101,6 +111,7 @@ pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
 
 impl Connection<'_> {
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, Ended> {
+        let mut awaited = Epoch(0);
         loop {
             let mut header = [0; HEADER_BYTES];
             reader.read_exact(&mut header).await?;
@@ -109,7 +120,15 @@ impl Connection<'_> {
             match Header::from(header) {
                 Header::Ping => self.on_ping().await,
                 Header::Pong => self.on_pong().await?,
-                Header::Message { size_bytes } => self.deliver(&mut reader, size_bytes).await?,
+                Header::Proof => {
+                    let mut proof: Proof = [0; _];
+                    self.take_credit(proof.len()).await;
+                    reader.read_exact(&mut proof).await?;
+                    self.keys.on_proof(proof);
+                }
+                Header::Message { size_bytes } => {
+                    self.deliver(&mut reader, size_bytes, &mut awaited).await?
+                }
             }
             // One read from the socket can hold thousands of frames; other peers get their turns.
             tokio::task::coop::consume_budget().await;
@@ -128,6 +147,44 @@ impl Connection<'_> {
         self.controls.close_receive_window()?;
         tokio::time::sleep_until(until.expect("the link outlives its connections").into()).await;
         Err(Ended::Reopened)
+    }
+
+    /// Otherwise the holder of a retired key could keep its connection by keeping silent.
+    async fn until_unproven(&self) -> Ended {
+        let mut terms = self.peer.terms.subscribe();
+        loop {
+            let key = terms.borrow_and_update().peers_key;
+            if !self.keys.has_shown(&key) {
+                tokio::time::sleep(HANDOVER_SKEW).await;
+                if !self.keys.has_shown(&key) {
+                    return Ended::Unproven;
+                }
+            }
+            terms.changed().await.expect("the link outlives its connections");
+        }
+    }
+
+    /// H3: members enter an epoch within moments of each other, and what the first send must not be
+    /// lost. A peer that says so too early holds up only itself, once in each epoch.
+    async fn await_epoch(&self, epoch: Epoch, awaited: &mut Epoch) {
+        if epoch == self.peer.terms.borrow().epoch.next()
+            && std::mem::replace(awaited, epoch) != epoch
+        {
+            self.peer.on_heard_in(epoch);
+            let mut terms = self.peer.terms.subscribe();
+            let entered = async { _ = terms.wait_for(|it| it.epoch >= epoch).await };
+            _ = tokio::time::timeout(HANDOVER_SKEW, entered).await;
+        }
+    }
+
+    /// The peer's index, if a frame of `epoch` is to be delivered.
+    fn sender_in(&self, epoch: Epoch) -> Result<Option<ValidatorIndex>, Ended> {
+        let sender = self.peer.on_heard_in(epoch);
+        let Terms { epoch: ours, peers_key, .. } = *self.peer.terms.borrow();
+        match sender.filter(|_| epoch == ours) {
+            Some(_) if !self.keys.has_shown(&peers_key) => Err(Ended::Unproven),
+            sender => Ok(sender),
+        }
     }
 
     async fn until_silent(&self) -> Ended {
@@ -158,13 +215,15 @@ impl Connection<'_> {
         &self,
         reader: &mut (impl AsyncRead + Unpin),
         size_bytes: usize,
+        awaited: &mut Epoch,
     ) -> Result<(), Ended> {
         if size_bytes > self.link.frame_limit_bytes {
             return Err(Ended::Oversized(size_bytes));
         }
         let mut credit = self.take_credit(size_bytes).await;
         let epoch = Epoch(reader.read_u32_le().await?);
-        let sender = self.peer.on_heard_in(epoch).map(|index| (epoch, index));
+        self.await_epoch(epoch, awaited).await;
+        let sender = self.sender_in(epoch)?.map(|index| (epoch, index));
         let bytes = self.read_if_wanted(reader, sender, size_bytes).await?;
         self.link.counters.received_bytes.fetch_add((EPOCH_BYTES + size_bytes) as u64, Relaxed);
         if let Some(((epoch, from), bytes)) = sender.zip(bytes) {
@@ -242,6 +301,9 @@ impl Connection<'_> {
                 && self.heartbeat.begin_ping(now)
             {
                 frames.insert(0, Frame::PING);
+            }
+            if let Some(proof) = self.keys.show(&self.peer.terms.borrow().own) {
+                frames.insert(0, proof);
             }
             write_together(&mut writer, &frames).await?;
             let size_bytes: usize = frames.drain(..).map(|frame| frame.size_bytes()).sum();

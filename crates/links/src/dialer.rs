@@ -1,5 +1,6 @@
-//! Keeps one lane to one peer connected, from the side that dials.
+//! Keeps one lane to one peer connected, while we are the side that dials. A change of keys can turn that round.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,10 +13,9 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout};
 
-use crate::link::PeerLinks;
+use crate::link::{PeerLinks, Terms};
 use crate::lookups::{Lookups, Owner};
 use crate::socket::{self, Stream};
-use crate::tls::Connector;
 use crate::{Peer, connection, listener};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
@@ -33,7 +33,6 @@ pub(crate) struct Dialer {
     pub(crate) peer: Arc<PeerLinks>,
     pub(crate) lane: Lane,
     pub(crate) listing: Arc<RwLock<Peer>>,
-    pub(crate) connector: Connector,
     pub(crate) lookups: Lookups,
     /// The first eight bytes of every connection: see [`crate::incumbent`].
     pub(crate) process: u64,
@@ -43,7 +42,7 @@ pub(crate) struct Dialer {
 }
 
 impl Dialer {
-    pub(crate) async fn run(self) {
+    pub(crate) async fn run(&self) -> Infallible {
         let mut is_yielding = self.is_yielding.subscribe();
         loop {
             _ = is_yielding.wait_for(|it| !it).await;
@@ -54,6 +53,7 @@ impl Dialer {
     async fn keep_connected(&self) {
         let mut backoff = FIRST_BACKOFF;
         loop {
+            self.await_turn().await;
             let (stream, attempted) = tokio::select! {
                 reached = self.reach_published(&mut backoff) => reached,
                 stream = self.reach_former() => (stream, Instant::now()),
@@ -63,6 +63,12 @@ impl Dialer {
             }
             back_off(attempted, &mut backoff).await;
         }
+    }
+
+    async fn await_turn(&self) -> Terms {
+        let mut terms = self.peer.terms.subscribe();
+        let ours = terms.wait_for(|it| !it.is_caller).await;
+        ours.expect("the link outlives its dialler").clone()
     }
 
     /// Returns a connection, and when the attempt that made it began.
@@ -102,9 +108,11 @@ impl Dialer {
     }
 
     async fn dial(&self, owner: Owner, address: &str) -> io::Result<Stream> {
+        let Terms { own, peers_key, .. } = self.await_turn().await;
         let found = self.lookups.find(owner, address).await?;
         let transport = socket::transport(connect(found).await?)?;
-        let handshake = self.connector.connect(transport);
+        let connector = own.connector(peers_key, self.lane).map_err(io::Error::other)?;
+        let handshake = connector.connect(transport);
         let mut stream = timeout(listener::HANDSHAKE_TIMEOUT, handshake).await??;
         socket::tune(&mut stream, self.congestion_control.as_deref());
         stream.write_u64(self.process).await?;

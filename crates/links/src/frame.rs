@@ -1,7 +1,8 @@
 //! The framing inside a connection: the message's length and the sender's epoch, each a
 //! little-endian `u32`, and then the message.
 //!
-//! The two largest lengths stand alone, for a ping and its answer.
+//! The two largest lengths stand alone, for a ping and its answer. The third is followed by
+//! [the proof of a new key](crate::rekeying).
 
 use bytes::Bytes;
 use tidewater_protocol::Epoch;
@@ -10,6 +11,7 @@ pub(crate) const HEADER_BYTES: usize = size_of::<u32>();
 pub(crate) const EPOCH_BYTES: usize = size_of::<Epoch>();
 const PING: u32 = u32::MAX;
 const PONG: u32 = u32::MAX - 1;
+const PROOF: u32 = u32::MAX - 2;
 
 /// A message ready for the wire. Clones share its bytes, so a broadcast is encoded once.
 #[derive(Clone, Debug)]
@@ -30,10 +32,14 @@ impl Frame {
         bytes.extend_from_slice(&epoch.0.to_le_bytes());
         encode(&mut bytes);
         let length = u32::try_from(bytes.len() - HEADER_BYTES - EPOCH_BYTES);
-        let length = length.ok().filter(|&length| length < PONG);
+        let length = length.ok().filter(|&length| length < PROOF);
         let header = length.expect("a message is shorter than 4 GiB").to_le_bytes();
         bytes[..HEADER_BYTES].copy_from_slice(&header);
         Self(bytes.into())
+    }
+
+    pub(crate) fn proof(signature: &[u8]) -> Self {
+        Self([&PROOF.to_le_bytes(), signature].concat().into())
     }
 
     /// The size on the wire before encryption, header included.
@@ -58,6 +64,7 @@ impl Frame {
 pub(crate) enum Header {
     Ping,
     Pong,
+    Proof,
     Message { size_bytes: usize },
 }
 
@@ -66,6 +73,7 @@ impl From<[u8; HEADER_BYTES]> for Header {
         match u32::from_le_bytes(bytes) {
             PING => Self::Ping,
             PONG => Self::Pong,
+            PROOF => Self::Proof,
             size => Self::Message { size_bytes: size as usize },
         }
     }

@@ -16,8 +16,9 @@
 //! - **Self-healing.** A silent peer is given up after five seconds and redialled every second.
 //! - **One process for each key.** A second one that dials with a peer's key is refused and counted.
 //!   One that has no quorum of links gives way to the one at the published address.
-//! - **Unbroken by a handover.** A new roster keeps the connections to all peers whose key and
-//!   address stay. Whoever is in an older epoch is told the handovers, even if it knows nobody's key.
+//! - **Unbroken by a handover.** A new roster keeps the connections to all peers that stay, also if
+//!   they prove a new key on them. A frame of the next epoch waits a little for our own handover.
+//!   Whoever is in an older epoch is told the handovers, even if it knows nobody's key.
 //! - **Closed to strangers,** who can only exchange handovers. Handshakes are limited in number and time, and run on a thread that
 //!   carries no established link.
 //!
@@ -37,6 +38,7 @@ mod listener;
 mod lookups;
 mod outbox;
 mod private_line;
+mod rekeying;
 mod renewal;
 mod rest;
 mod socket;

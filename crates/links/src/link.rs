@@ -11,6 +11,7 @@ use tokio::sync::{Notify, Semaphore, watch};
 use crate::incumbent::{Incumbent, Verdict};
 use crate::intake::Allowance;
 use crate::outbox::Outbox;
+use crate::tls::Identity;
 use crate::{Frame, LaneLimits, LaneStatistics, PeerStatistics, Receiver};
 
 /// A mute of at least this length also shuts the lane, which costs a new connection afterwards.
@@ -19,6 +20,8 @@ const MIN_MUTE_TO_SHUT: Duration = Duration::from_secs(20);
 /// The three lanes to one peer.
 pub(crate) struct PeerLinks {
     place: Mutex<Place>,
+    /// Replaced under the lock of `place`.
+    pub(crate) terms: watch::Sender<Terms>,
     pub(crate) receiver: Arc<dyn Receiver>,
     /// Shared by all peers.
     pub(crate) outsize_places: Arc<Semaphore>,
@@ -32,10 +35,18 @@ pub(crate) struct PeerLinks {
     lanes: [Link; 3],
 }
 
+/// What the roster says of us and one peer.
+#[derive(Clone)]
+pub(crate) struct Terms {
+    pub(crate) epoch: Epoch,
+    pub(crate) own: Arc<Identity>,
+    pub(crate) peers_key: [u8; 32],
+    /// Whether it is the peer that dials.
+    pub(crate) is_caller: bool,
+}
+
 struct Place {
-    /// Ours.
-    epoch: Epoch,
-    /// The peer's in that epoch.
+    /// The peer's, in our epoch.
     index: ValidatorIndex,
     /// The epoch of the peer's last frame.
     heard: Option<Epoch>,
@@ -66,7 +77,7 @@ pub(crate) struct Up<'a>(&'a Link);
 
 impl PeerLinks {
     pub(crate) fn new(
-        epoch: Epoch,
+        terms: Terms,
         index: ValidatorIndex,
         limits: [LaneLimits; 3],
         to: Arc<dyn Receiver>,
@@ -74,7 +85,8 @@ impl PeerLinks {
     ) -> Self {
         let lanes = limits.map(Link::new);
         Self {
-            place: Mutex::new(Place { epoch, index, heard: None, is_in_step: epoch == Epoch(0) }),
+            place: Mutex::new(Place { index, heard: None, is_in_step: terms.epoch == Epoch(0) }),
+            terms: watch::Sender::new(terms),
             receiver: to,
             outsize_places,
             round_trip: Mutex::new(None),
@@ -90,13 +102,18 @@ impl PeerLinks {
         self.place.lock().index
     }
 
-    /// Gives the peer its index under a new roster.
-    pub(crate) fn reseat(&self, epoch: Epoch, index: ValidatorIndex, limits: [LaneLimits; 3]) {
+    /// Gives the peer its terms and its index under a new roster.
+    pub(crate) fn reseat(&self, terms: Terms, index: ValidatorIndex, limits: [LaneLimits; 3]) {
         let mut place = self.place.lock();
-        place.is_in_step &= place.epoch == epoch;
-        (place.epoch, place.index) = (epoch, index);
+        let old = self.terms.send_replace(terms.clone());
+        place.is_in_step &= old.epoch == terms.epoch;
+        place.index = index;
         drop(place);
         for (link, limits) in self.lanes.iter().zip(limits) {
+            // The proof of a new key goes ahead of the next frame, and the peer waits for it.
+            if old.own.public_key() != terms.own.public_key() {
+                link.outbox.push(&Frame::PING);
+            }
             link.outbox.set_limit(limits.outbox_bytes);
             link.allowance.set_limits(&limits);
         }
@@ -113,7 +130,7 @@ impl PeerLinks {
     pub(crate) fn on_heard_in(&self, epoch: Epoch) -> Option<ValidatorIndex> {
         let mut place = self.place.lock();
         place.heard = Some(epoch);
-        if epoch != place.epoch {
+        if epoch != self.terms.borrow().epoch {
             return None;
         }
         let (index, was_in_step) = (place.index, std::mem::replace(&mut place.is_in_step, true));

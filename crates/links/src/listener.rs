@@ -18,8 +18,8 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::connection;
+use crate::dialer::Dialer;
 use crate::greeting::{self, Greeter};
-use crate::link::PeerLinks;
 use crate::socket::{self, Stream};
 use crate::stray::{self, StrayCheck};
 use crate::table::SharedTable;
@@ -96,23 +96,24 @@ impl Listener {
     }
 }
 
-/// Runs one lane to a peer that dials us. A new connection replaces the old one, which may be the
-/// remains of a power loss.
-pub(crate) async fn serve(peer: Arc<PeerLinks>, lane: Lane, mut streams: mpsc::Receiver<Stream>) {
-    let mut next = streams.recv().await;
+/// Runs one lane. A new connection from the peer replaces the old one, which may be the remains of a
+/// power loss. While there is none, `dialer` makes one if that is up to us.
+pub(crate) async fn serve(dialer: Dialer, mut streams: mpsc::Receiver<Stream>) {
+    let (peer, lane) = (&dialer.peer, dialer.lane);
+    let mut next = tokio::select! { never = dialer.run() => match never {}, stream = streams.recv() => stream };
     while let Some(mut stream) = next {
         let carry = async {
             match socket::adopt(&mut stream) {
-                Ok(()) => connection::carry(&peer, lane, stream).await,
+                Ok(()) => connection::carry(peer, lane, stream).await,
                 Err(error) => tracing::warn!(peer = %peer.id(), %error, "cannot keep a connection"),
             }
-            std::future::pending().await
+            dialer.run().await
         };
         let replacement = async {
             sleep(MIN_CONNECTION_GAP).await;
             streams.recv().await
         };
-        next = tokio::select! { never = carry => never, stream = replacement => stream };
+        next = tokio::select! { never = carry => match never {}, stream = replacement => stream };
     }
 }
 

@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
 
 use crate::dialer::Dialer;
-use crate::link::PeerLinks;
+use crate::link::{PeerLinks, Terms};
 use crate::lookups::Lookups;
 use crate::socket::Stream;
 use crate::tls::{Acceptor, Identity};
@@ -36,7 +36,7 @@ pub(crate) struct Entry {
     /// Shared with its diallers, since its addresses can change while it stays connected.
     pub(crate) peer: Arc<RwLock<Peer>>,
     pub(crate) links: Arc<PeerLinks>,
-    /// Where the listener puts each lane's new connections. There are none if we dial.
+    /// Where the listener puts each lane's new connections.
     pub(crate) inlets: Vec<mpsc::Sender<Stream>>,
     tasks: Vec<AbortHandle>,
 }
@@ -67,18 +67,27 @@ impl Table {
 
     /// The peers that dial us.
     pub(crate) fn callers(&self) -> impl Iterator<Item = &Entry> {
-        self.all().filter(|entry| !entry.inlets.is_empty())
+        self.all().filter(|entry| entry.links.terms.borrow().is_caller)
     }
 
     /// A peer that can stay as it is. One that is not connected starts afresh in a new epoch, since
     /// its dialler has long been backing off, and the peer may just now have taken up its key.
-    fn staying(&self, peer: &Peer, is_caller: bool, epoch: Epoch) -> Option<Arc<Entry>> {
+    fn staying(&self, peer: &Peer, epoch: Epoch) -> Option<Arc<Entry>> {
         let is_same = |it: &&Arc<Entry>| {
             it.peer.read().public_key == peer.public_key
-                && it.inlets.is_empty() != is_caller
                 && (epoch == self.epoch || it.links.is_connected())
         };
         self.entries.iter().flatten().find(is_same).cloned()
+    }
+
+    /// A connected member whose key `roster` retires. It is heard again once it [proves](crate::rekeying)
+    /// the key of `peer`.
+    fn changing_keys(&self, peer: &Peer, roster: &Roster) -> Option<Arc<Entry>> {
+        let mut members = self.entries.iter().take(self.member_count).flatten();
+        let entry = members.find(|it| it.peer.read().name == peer.name)?;
+        let is_retired =
+            roster.peers.iter().all(|it| it.public_key != entry.peer.read().public_key);
+        (is_retired && entry.links.is_connected()).then(|| entry.clone())
     }
 }
 
@@ -100,7 +109,7 @@ pub(crate) struct TableMaker {
 
 impl TableMaker {
     pub(crate) fn make(&self, roster: &Roster, old: Option<&Table>) -> Result<Table, StartError> {
-        let identity = Identity::new(self.network, &roster.secret_key)?;
+        let identity = Arc::new(Identity::new(self.network, &roster.secret_key)?);
         let own = roster.peers.get(roster.me.as_usize());
         let own =
             own.filter(|it| identity.has_public_key(&it.public_key)).ok_or(StartError::WrongKey)?;
@@ -109,26 +118,29 @@ impl TableMaker {
         let callers = roster.peers.iter().filter(|peer| is_caller(peer));
         let acceptor = Arc::new(identity.acceptor(callers.map(|peer| peer.public_key))?);
 
-        let (committee, old) =
-            (roster.epochs.newest(), old.filter(|it| it.own.public_key == own.public_key));
+        let committee = roster.epochs.newest();
         let (epoch, mut entries) = (committee.epoch(), Vec::new());
         for (index, peer) in (0..).map(ValidatorIndex).zip(&roster.peers) {
-            entries.push(if index == roster.me {
-                None
-            } else if let Some(entry) =
-                old.and_then(|old| old.staying(peer, is_caller(peer), epoch))
-            {
-                entry.links.reseat(epoch, index, roster.limits);
-                *entry.peer.write() = peer.clone();
-                Some(entry)
-            } else {
-                let (to, places) = (self.receiver.clone(), self.outsize_places.clone());
-                let links = Arc::new(PeerLinks::new(epoch, index, roster.limits, to, places));
-                let shared = Arc::new(RwLock::new(peer.clone()));
-                let entry = Entry { peer: shared, links, inlets: Vec::new(), tasks: Vec::new() };
-                let entry =
-                    if is_caller(peer) { self.listen(entry) } else { self.dial(entry, &identity)? };
-                Some(Arc::new(entry))
+            let (peers_key, is_caller) = (peer.public_key, is_caller(peer));
+            let terms = Terms { epoch, own: identity.clone(), peers_key, is_caller };
+            let kept = old.and_then(|old| {
+                let rekeyed =
+                    || old.changing_keys(peer, roster).filter(|_| committee.contains(index));
+                old.staying(peer, epoch).or_else(rekeyed)
+            });
+            entries.push(match kept {
+                _ if index == roster.me => None,
+                Some(entry) => {
+                    entry.links.reseat(terms, index, roster.limits);
+                    *entry.peer.write() = peer.clone();
+                    Some(entry)
+                }
+                None => {
+                    let (to, places) = (self.receiver.clone(), self.outsize_places.clone());
+                    Some(
+                        self.connect(peer, PeerLinks::new(terms, index, roster.limits, to, places)),
+                    )
+                }
             });
         }
         for entry in entries.iter().flatten() {
@@ -150,30 +162,23 @@ impl TableMaker {
         })
     }
 
-    fn listen(&self, mut entry: Entry) -> Entry {
-        for (lane, runtime) in Lane::ALL.into_iter().zip(&self.lanes) {
-            let (inlet, streams) = mpsc::channel(1);
-            entry.inlets.push(inlet);
-            let task = runtime.spawn(listener::serve(entry.links.clone(), lane, streams));
-            entry.tasks.push(task.abort_handle());
-        }
-        entry
-    }
-
-    fn dial(&self, mut entry: Entry, identity: &Identity) -> Result<Entry, StartError> {
+    fn connect(&self, peer: &Peer, links: PeerLinks) -> Arc<Entry> {
+        let (peer, links) = (Arc::new(RwLock::new(peer.clone())), Arc::new(links));
+        let mut entry = Entry { peer, links, inlets: Vec::new(), tasks: Vec::new() };
         for (lane, runtime) in Lane::ALL.into_iter().zip(&self.lanes) {
             let dialer = Dialer {
                 peer: entry.links.clone(),
                 lane,
                 listing: entry.peer.clone(),
-                connector: identity.connector(entry.peer.read().public_key, lane)?,
                 lookups: self.lookups[lane as usize].clone(),
                 process: self.process,
                 is_yielding: self.is_yielding.clone(),
                 congestion_control: self.congestion_control.clone(),
             };
-            entry.tasks.push(runtime.spawn(dialer.run()).abort_handle());
+            let (inlet, streams) = mpsc::channel(1);
+            entry.inlets.push(inlet);
+            entry.tasks.push(runtime.spawn(listener::serve(dialer, streams)).abort_handle());
         }
-        Ok(entry)
+        Arc::new(entry)
     }
 }

@@ -42,7 +42,6 @@ pub(crate) struct Connector(TlsConnector);
 /// Admits the peers that are meant to dial us, on any lane.
 pub(crate) struct Acceptor {
     tls: TlsAcceptor,
-    pinned: Arc<PinnedKeys>,
     protocols: [Vec<u8>; 3],
 }
 
@@ -63,8 +62,20 @@ impl Identity {
         self.public_key() == public_key
     }
 
-    fn public_key(&self) -> &[u8] {
+    pub(crate) fn public_key(&self) -> &[u8] {
         &self.key.cert[0][PUBLIC_KEY_PREFIX.len()..]
+    }
+
+    pub(crate) fn sign(&self, message: &[u8]) -> Vec<u8> {
+        let signer = self.key.key.choose_scheme(&[SignatureScheme::ED25519]);
+        signer.and_then(|it| it.sign(message).ok()).expect("an Ed25519 key signs any message")
+    }
+
+    /// Whether the holder of `key` has signed `message`.
+    pub(crate) fn verifies(&self, key: &[u8; 32], message: &[u8], signature: &[u8]) -> bool {
+        let schemes = self.provider.signature_verification_algorithms.mapping.iter();
+        let mut ed25519 = schemes.filter(|it| it.0 == SignatureScheme::ED25519).flat_map(|it| it.1);
+        ed25519.any(|algorithm| algorithm.verify_signature(key, message, signature).is_ok())
     }
 
     pub(crate) fn connector(&self, public_key: [u8; 32], lane: Lane) -> Result<Connector, Error> {
@@ -83,17 +94,16 @@ impl Identity {
         &self,
         peers: impl IntoIterator<Item = [u8; 32]>,
     ) -> Result<Acceptor, Error> {
-        let pinned = self.pin(peers);
         let protocols = Lane::ALL.map(|lane| self.protocol(self.public_key(), lane));
         let own_key = OwnKey { key: self.key.clone(), protocols: protocols.clone() };
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(pinned.clone())
+            .with_client_cert_verifier(self.pin(peers))
             .with_cert_resolver(Arc::new(own_key));
         config.alpn_protocols = protocols.to_vec();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        Ok(Acceptor { tls: Arc::new(config).into(), pinned, protocols })
+        Ok(Acceptor { tls: Arc::new(config).into(), protocols })
     }
 
     fn pin(&self, peers: impl IntoIterator<Item = [u8; 32]>) -> Arc<PinnedKeys> {
@@ -114,6 +124,12 @@ impl Connector {
     }
 }
 
+/// The key that the peer has proven in the handshake.
+pub(crate) fn peers_key(stream: &Stream) -> Option<[u8; 32]> {
+    let key = stream.get_ref().1.peer_certificates()?.first()?;
+    key.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()
+}
+
 /// [`OwnKey`] can say no more than "access denied".
 fn explain(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
@@ -129,15 +145,13 @@ impl Acceptor {
         &self,
         transport: Transport,
     ) -> io::Result<([u8; 32], Lane, Stream)> {
-        let stream = self.tls.accept(transport).await?;
-        let session = stream.get_ref().1;
-        let key = session.peer_certificates().and_then(<[_]>::first);
-        let peer = key.and_then(|key| self.pinned.recognize(key).ok());
+        let stream = Stream::from(self.tls.accept(transport).await?);
+        let (peer, session) = (peers_key(&stream), stream.get_ref().1);
         let lane = Lane::ALL
             .into_iter()
             .find(|&lane| session.alpn_protocol() == Some(&self.protocols[lane as usize]));
         let (peer, lane) = peer.zip(lane).ok_or_else(|| io::Error::other("no lane was named"))?;
-        Ok((peer, lane, stream.into()))
+        Ok((peer, lane, stream))
     }
 }
 
@@ -261,7 +275,7 @@ mod tests {
         let key_of = |it: &Identity| it.public_key().try_into().unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         for (answering, is_taken) in [(&peer, true), (&impostor, false)] {
-            let Acceptor { tls, protocols, .. } = peer.acceptor([key_of(&caller)]).unwrap();
+            let Acceptor { tls, protocols } = peer.acceptor([key_of(&caller)]).unwrap();
             let mut config = ServerConfig::clone(tls.config());
             config.cert_resolver = Arc::new(OwnKey { key: answering.key.clone(), protocols });
             let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();

@@ -63,7 +63,8 @@ pub struct Restored {
     /// What [`crate::Ordering::deposed_at`] said as the epoch before ended. A liar can force a
     /// handover, and must not get the lead more often by that.
     pub deposed_at: Vec<Uptime>,
-    /// Who proposed the last block of that epoch, if the members are still the same (L5).
+    /// Who leads the first round. Only a process that took part in that epoch up to its end may be
+    /// told, since it then sits out no round (S13).
     pub incumbent: Option<ValidatorIndex>,
     /// The peers that must all show what they hold, if it has accepted a loss in this epoch (S11).
     pub roll_call: SignerSet,

@@ -10,14 +10,13 @@
 //! its lot comes from its seat: anyone can foresee that, but nobody can try many.
 //!
 //! A small committee is also split into f+1 groups that have priority in turn. One group has no
-//! faulty member, so there liars cannot win more than f elections in a row. A larger one keeps its
-//! leader at a handover, since a liar can force those, and must not get a draw each time.
+//! faulty member, so there liars cannot win more than f elections in a row.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Block, BlockBody, BlockHeader, BlockRef, Digest, Recipients, Round, Signature, SignerSet,
+    Block, BlockBody, BlockHeader, BlockRef, Digest, Recipients, Signature, SignerSet,
     ValidatorIndex, Verified,
 };
 
@@ -26,7 +25,7 @@ use crate::dating::earliest_child_of;
 use crate::job::Task;
 use crate::outbox::Outbox;
 use crate::pool::Pool;
-use crate::ticket::{Ticket, takes_turns};
+use crate::ticket::Ticket;
 use crate::view::View;
 use crate::votes::VoteCollector;
 use crate::{Action, Message, Proposal, Unsigned};
@@ -34,9 +33,6 @@ use crate::{Action, Message, Proposal, Unsigned};
 /// About this many candidates, those with the lowest lots, carry certificates. With f validators
 /// down, about one election in 40,000 has no such candidate, which costs one more election.
 const FULL_CANDIDATES: usize = 16;
-
-/// Everyone gives up an epoch's first two rounds (S6), so this is its first election.
-const FIRST_ELECTION: Round = Round(3);
 
 /// Where a candidate stands. The least is the best.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,8 +56,6 @@ enum Candidacy {
 pub(crate) struct Election {
     entered: SignerSet,
     candidacy: Candidacy,
-    /// The leader of the epoch before, if it alone is in turn.
-    incumbent: Option<ValidatorIndex>,
     /// Best first, and unchecked.
     candidates: BTreeMap<Standing, Proposal>,
     is_checking: bool,
@@ -73,16 +67,10 @@ pub(crate) struct Election {
 
 impl Election {
     /// An election in which `barred` may not stand.
-    pub fn new(
-        barred: Option<ValidatorIndex>,
-        incumbent: Option<ValidatorIndex>,
-        view: &View,
-    ) -> Self {
+    pub fn new(barred: Option<ValidatorIndex>) -> Self {
         Self {
             entered: barred.into_iter().collect(),
             candidacy: Candidacy::Open,
-            incumbent: incumbent
-                .filter(|_| view.round == FIRST_ELECTION && !takes_turns(&view.committee)),
             candidates: BTreeMap::new(),
             is_checking: false,
             is_announced: false,
@@ -94,8 +82,7 @@ impl Election {
     pub fn enter(&mut self, ticket: &Signature, proposal: Proposal, view: &View) {
         let BlockHeader { proposer, draw, .. } = *proposal.block.header();
         if self.entered.insert(proposer) && !view.is_back_dated(&proposal.block) {
-            let is_out_of_turn = !Ticket(draw).favours(proposer, &view.committee)
-                || self.incumbent.is_some_and(|it| it != proposer);
+            let is_out_of_turn = !Ticket(draw).favours(proposer, &view.committee);
             let lot = Ticket(draw).lot_of(proposer, ticket, &view.committee);
             let standing = Standing { is_out_of_turn, lot, proposer };
             self.candidates.insert(standing, proposal);
@@ -136,9 +123,7 @@ impl Election {
         let timestamp = view.clocks.ledger.max(earliest_child_of(&parent));
         let mut body = BlockBody::default();
         let lot = Ticket(draw).lot_of(view.me, &ticket, &view.committee);
-        let may_win =
-            self.incumbent == Some(view.me) || is_likely_to_win(lot, view.committee.size());
-        if may_win && view.may_order() {
+        if is_likely_to_win(lot, view.committee.size()) && view.may_order() {
             body.bundles = pool.bundles.select(timestamp, blocks.chain());
         }
         let header = BlockHeader {
@@ -201,14 +186,10 @@ impl Election {
 
     /// The window closes early once everyone has entered, or most have voted for our best
     /// candidate. A slow validator has a long window, and a bare quorum would be waiting for it.
-    /// It also closes on the incumbent's candidate, which no later one can beat.
     fn is_closed(&self, votes: &VoteCollector, view: &View, out: &mut Outbox) -> bool {
         let size = view.committee.size();
         let best = self.candidates.values().next();
         self.entered.len() == size
-            || best.is_some_and(|best| {
-                Some(best.block.header().proposer) == self.incumbent && is_in_place(best, view)
-            })
             || best.is_some_and(|best| 2 * votes.support(&best.block.vote()) > size)
             || view.window_closes_at().is_some_and(|at| out.is_due(at))
     }

@@ -19,6 +19,9 @@ use crate::{Message, Pong};
 /// to verify one QC there.
 const CHECKS_IN_LEADERS_DELAY: u32 = 8;
 
+/// This much of the time for a pledge does not count in a claim, or the noise of disks would move the lead.
+const SIGNING_JITTER: Duration = Duration::from_millis(50);
+
 /// Answers to this many pings count, which is 100 s of them at the least.
 const REMEMBERED_PINGS: usize = 256;
 
@@ -111,6 +114,8 @@ pub(crate) struct Peers {
     /// How long it takes to verify a QC, the wait for a core included.
     check_time: Lasting,
     recent_checks: Lag,
+    /// How long a pledge takes from its making to the signer's answer.
+    signing_time: Lasting,
 }
 
 impl Peers {
@@ -133,6 +138,7 @@ impl Peers {
             execution_lag: Lasting::default(),
             check_time: Lasting::default(),
             recent_checks: Lag::default(),
+            signing_time: Lasting::default(),
         }
     }
 
@@ -147,6 +153,9 @@ impl Peers {
         if is_due {
             self.execution_lag.on_ping();
             self.check_time.on_ping();
+            // An idle network may have no pledge between two pings.
+            self.signing_time.since_ping.get_or_insert(self.signing_time.value);
+            self.signing_time.on_ping();
             if self.pings.len() == REMEMBERED_PINGS {
                 self.pings.pop_front();
             }
@@ -179,10 +188,6 @@ impl Peers {
     pub fn greet(&mut self, peer: ValidatorIndex, now: Now, out: &mut Outbox) {
         self.greetings.insert(peer, now);
         out.send(Recipients::One(peer), Message::Ping(now.ledger));
-    }
-
-    pub fn has_greeted(&self, peer: ValidatorIndex) -> bool {
-        self.greetings.contains_key(&peer)
     }
 
     pub fn on_ping(&mut self, peer: ValidatorIndex, sent_at: Timestamp, now: Timestamp) {
@@ -275,6 +280,10 @@ impl Peers {
         self.execution_lag.note(lag);
     }
 
+    pub fn note_signing_time(&mut self, time: Duration) {
+        self.signing_time.note(time.saturating_sub(SIGNING_JITTER));
+    }
+
     /// Every validator runs this same job for each block, so its time compares machines.
     pub fn on_votes_checked(&mut self, issued_at: Uptime, now: Uptime) {
         self.recent_checks.note(issued_at, now);
@@ -316,12 +325,16 @@ impl Peers {
         self.live(peer, now)?.claim
     }
 
-    /// What this validator would claim: slow checks, and a lag in executing or vouching, count as distance (L3).
+    /// What this validator would claim: slow checks, and a lag in executing, vouching or signing, count as distance (L3).
     /// The checks' part is capped, so that the lead stays put when every machine is busy.
     pub fn own_claim(&self) -> Option<Duration> {
         let distance = self.quorum_round_trip?.best;
         let slowness = (self.check_time.value * CHECKS_IN_LEADERS_DELAY).min(distance / 2);
-        Some(distance + slowness + self.execution_lag.value.max(self.excess_delay))
+        Some(
+            distance
+                + slowness
+                + self.execution_lag.value.max(self.excess_delay).max(self.signing_time.value),
+        )
     }
 
     /// How long word of our batch takes to reach the leader by way of each peer, by their own account.

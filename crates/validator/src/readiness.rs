@@ -118,7 +118,7 @@ impl ReadinessTracker {
     }
 
     /// A validator that was running stays as ready as it was, if it has executed the `root`. So it
-    /// goes on taking transfers while the new committee elects its first leader.
+    /// goes on taking transfers until the new epoch has its first block.
     pub fn enter_epoch(&mut self, root: Height) {
         self.rejoined_at = self.rejoined_at.map(|_| root);
     }

@@ -14,8 +14,8 @@ pub const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
 const SLOT: Duration = Duration::from_millis(10);
 const WAITING: u8 = 1;
 const ACKED: u8 = 2;
-/// In a stall, fewer receipts come than in this time at the mean rate.
-const TRICKLE: Duration = Duration::from_millis(50);
+/// In a stall, receipts come at less than this share of their mean rate.
+const TRICKLE: f64 = 0.25;
 
 /// A time in which nothing is promised.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,22 +67,22 @@ impl Progress {
         self.receipts.iter_mut().zip(&other.receipts).for_each(|(ours, theirs)| *ours += theirs);
     }
 
-    /// The longest time in these seconds of the run in which transfers waited, and next to no
-    /// receipts came. A few receipts cut a [gap](Self::longest_gap) in two, but not this.
+    /// How long the worst stall in these seconds of the run lasted: the period in which transfers waited,
+    /// and receipts fell furthest short of a trickle. A few receipts cut a [gap](Self::longest_gap) in
+    /// two, but not this.
     pub fn longest_stall(&self, seconds: Range<f64>) -> Duration {
         let slot = |at_s: f64| ((at_s / SLOT.as_secs_f64()) as usize).min(self.slots.len());
-        let (first, end) = (slot(seconds.start), slot(seconds.end));
-        let total: u32 = self.receipts[first..end].iter().sum();
-        let trickle = f64::from(total) * TRICKLE.as_secs_f64() / (seconds.end - seconds.start);
-        let stall_from = |from: usize| {
-            let mut count = 0;
-            let goes_on = |&at: &usize| {
-                count += self.receipts[at];
-                self.slots[at] & WAITING != 0 && f64::from(count) <= trickle
-            };
-            (from..end).take_while(goes_on).count() as u32
-        };
-        SLOT * (first..end).map(stall_from).max().unwrap_or(0)
+        let measured = slot(seconds.start)..slot(seconds.end);
+        let total: u32 = self.receipts[measured.clone()].iter().sum();
+        let trickle = f64::from(total.max(1)) * TRICKLE / measured.len() as f64;
+        let (mut current, mut worst) = ((0.0, 0), (0.0, 0));
+        for at in measured {
+            let shortfall = current.0 + trickle - f64::from(self.receipts[at]);
+            let goes_on = self.slots[at] & WAITING != 0 && shortfall > 0.0;
+            current = if goes_on { (shortfall, current.1 + 1) } else { (0.0, 0) };
+            worst = if current > worst { current } else { worst };
+        }
+        SLOT * worst.1
     }
 
     /// The longest time in which transfers waited and none got a receipt, to within 20 ms, and

@@ -50,3 +50,16 @@ fn l3_the_lead_leaves_a_host_that_is_a_fifth_slower_than_the_usual_one() {
         assert_eq!(elections(&run), 0);
     }
 }
+
+#[test]
+fn s13_a_handover_needs_no_election_and_gives_up_no_round() {
+    for (validators, kind) in [(4, "rotate-keys"), (7, "amend-rules"), (16, "rotate-keys")] {
+        let change = format!("[[fault]]\nat_s = 3\nkind = '{kind}'\nwho = 'all'");
+        let run = sound(&with_faults(Scenario::calm(validators, 0), &change));
+        // An epoch's draws begin anew, from its day.
+        let first = run.chain.iter().position(|it| it.header().draw >> u32::BITS > 0).unwrap();
+        let (last, next) = (&run.chain[first - 1], run.chain[first].header());
+        assert_eq!((next.round.0, next.proposer), (1, last.vote().next_proposer), "{kind}");
+        assert!(run.chain[first..].iter().all(|it| it.header().draw as u32 == 0), "{kind}");
+    }
+}

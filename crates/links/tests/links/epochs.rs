@@ -2,8 +2,9 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
-use tidewater_links::{Config, Frame, Peer, Rate, Roster};
+use tidewater_links::{Config, Frame, LaneStatistics, Peer, Rate, Roster};
 use tidewater_protocol::{Epoch, Epochs, Lane, ValidatorIndex, codec};
 use tidewater_testkit::TestNetwork;
 
@@ -41,8 +42,7 @@ fn a_handover_keeps_the_connection_renumbers_the_peers_and_lets_no_old_frame_thr
     let [early, late] = connect(configs);
 
     early.links.set_roster(early_roster).unwrap();
-    send_in(1, &early, 0, b"too early");
-    wait_for_epoch(&late, 1);
+    send_in(1, &early, 0, b"early");
     send_in(0, &late, 0, b"too late");
     late.links.set_roster(late_roster).unwrap();
     early.mailbox.connections.lock().clear();
@@ -50,8 +50,85 @@ fn a_handover_keeps_the_connection_renumbers_the_peers_and_lets_no_old_frame_thr
 
     assert_eq!(early.receive(1), [(0, Lane::Control, b"in step".to_vec())]);
     assert_eq!(*early.mailbox.connections.lock(), [ValidatorIndex(0)], "it must send again");
-    assert!(late.mailbox.deliveries.lock().is_empty());
+    assert_eq!(late.receive(1), [(1, Lane::Control, b"early".to_vec())]);
     assert!(Lane::ALL.iter().all(|&lane| early.lane(0, lane).connections == 1));
+}
+
+#[test]
+fn h3_a_frame_of_the_next_epoch_waits_only_for_a_while_and_is_never_heard_in_this_one() {
+    let [liar, honest] = connect(configs::<2>());
+    (0..50).for_each(|_| send_in(1, &liar, 1, b"of an epoch that never comes"));
+    send_in(0, &liar, 1, b"of this one");
+    assert_eq!(honest.receive(1), [(0, Lane::Control, b"of this one".to_vec())]);
+    assert_eq!(honest.lane(0, Lane::Control).connections, 1);
+}
+
+/// Both members' rosters of epoch 1, in which those that are `changing` have new keys.
+fn with_new_keys(configs: &[Config; 2], changing: &[usize]) -> [Roster; 2] {
+    let secret_key = |index: usize| [index as u8 + 100 * u8::from(changing.contains(&index)); 32];
+    let mut peers = configs[0].roster.peers.clone();
+    for &index in changing {
+        peers[index].public_key = public_key(secret_key(index));
+        peers[index].seniority = 3 - index as u32;
+    }
+    [0, 1].map(|index| Roster {
+        epochs: epochs(2, 1),
+        secret_key: secret_key(index),
+        peers: peers.clone(),
+        ..configs[index].roster.clone()
+    })
+}
+
+#[test]
+fn connections_outlast_a_change_of_keys_and_the_next_are_made_with_the_new_ones() {
+    for changing in [&[0][..], &[1], &[0, 1]] {
+        let configs = configs::<2>();
+        let rosters = with_new_keys(&configs, changing);
+        let port = configs[1].listener.try_clone().unwrap();
+        let [first, second] = connect(configs);
+        first.links.set_roster(rosters[0].clone()).unwrap();
+        send_in(1, &first, 1, b"from the first");
+        second.links.set_roster(rosters[1].clone()).unwrap();
+        send_in(1, &second, 0, b"from the second");
+        assert_eq!(second.receive(1), [(0, Lane::Control, b"from the first".to_vec())]);
+        assert_eq!(first.receive(1), [(1, Lane::Control, b"from the second".to_vec())]);
+        // An idle lane must have proven the key too.
+        std::thread::sleep(Duration::from_secs(3));
+        let is_first = |it: LaneStatistics| it.is_up && it.connections == 1;
+        assert!(Lane::ALL.iter().all(|&lane| is_first(first.lane(1, lane))), "{changing:?}");
+
+        drop(second);
+        let [_, blank] = crate::harness::configs::<2>();
+        let second = Member::start(Config { roster: rosters[1].clone(), listener: port, ..blank });
+        wait_until("it is connected again", || second.connected_peers() == 1);
+    }
+}
+
+#[test]
+fn a_thief_of_the_old_key_is_not_heard_after_the_change_and_loses_its_connection() {
+    for (thief_index, speaks, has_own_key) in
+        [(0, true, false), (1, true, true), (0, false, true), (1, false, false)]
+    {
+        let configs = configs::<2>();
+        let honest_roster = with_new_keys(&configs, &[thief_index])[1 - thief_index].clone();
+        let mut thiefs_roster =
+            Roster { epochs: epochs(2, 1), ..configs[thief_index].roster.clone() };
+        if has_own_key {
+            thiefs_roster.secret_key = [77; 32];
+            thiefs_roster.peers[thief_index].public_key = public_key([77; 32]);
+        }
+        let members = connect(configs);
+        let (thief, honest) = (&members[thief_index], &members[1 - thief_index]);
+        thief.links.set_roster(thiefs_roster).unwrap();
+        honest.links.set_roster(honest_roster).unwrap();
+        if speaks {
+            let frame = Frame::encode(Epoch(1), 0, |bytes| bytes.extend_from_slice(b"a lie"));
+            Lane::ALL.into_iter().for_each(|lane| _ = thief.links.broadcast(lane, &frame));
+        }
+        let is_down = |&lane: &Lane| !honest.lane(thief_index as u16, lane).is_up;
+        wait_until("it is cut off", || Lane::ALL.iter().all(is_down));
+        assert!(honest.mailbox.deliveries.lock().is_empty());
+    }
 }
 
 #[test]

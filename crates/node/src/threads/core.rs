@@ -189,7 +189,13 @@ impl<'a> Core<'a> {
     fn enter_epoch(&mut self, carryover: Carryover) -> Result<(), Stop> {
         let (parts, began) = (self.parts, Instant::now());
         let restored = parts.executor.lock().enter_epoch(carryover)?;
-        self.seat = parts.enter_epoch().map_err(Stop::Failed)?;
+        let old = std::mem::replace(&mut self.seat, parts.enter_epoch().map_err(Stop::Failed)?);
+        // The signer is called anew with new keys. Until it answers, a first vote would be lost (S10).
+        if let Contact::Present(mark) = self.machines.signer
+            && old.caller != self.seat.caller
+        {
+            self.machines.signer = Contact::Away(mark);
+        }
         self.machine =
             self.machines.make(&self.seat, &parts.memory.read(), restored, parts.clock.now());
         (self.tracer, self.publish_at) = (Tracer::new(self.seat.me()), Uptime(0));

@@ -217,12 +217,6 @@ impl Ordering {
 
     fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {
         self.view.peers.on_ping(from, pinged_at, self.view.clocks.ledger);
-        // It may have been in the epoch before when we asked. By our next ping it would be a round
-        // further, and our fence would then keep us out of the first election (L5).
-        let has_just_handed_over = self.handshake.is_some() && self.incumbent.is_some();
-        if has_just_handed_over && !self.view.peers.has_greeted(from) {
-            self.view.peers.greet(from, self.view.clocks, &mut self.out);
-        }
         // S7, S8: too low an answer could set another validator's fence too low.
         if self.view.safety.has_forgotten() {
             return;

@@ -60,8 +60,6 @@ pub struct Ordering {
     // These two start afresh in each round.
     proposer: Proposer,
     election: Option<Election>,
-    /// See [`Restored::incumbent`].
-    incumbent: Option<ValidatorIndex>,
 }
 
 impl Ordering {
@@ -76,6 +74,8 @@ impl Ordering {
     ) -> Self {
         let newest = restored.records.iter().max_by_key(|record| record.sequence);
         let mut safety = Safety::new(committee.clone(), newest, restored.past);
+        let incumbent = restored.incumbent.filter(|&it| committee.contains(it));
+        incumbent.into_iter().for_each(|leader| safety.set_first_leader(leader));
         if let Some(proof) = restored.proof.clone() {
             safety.observe_committed(Verified::assume(proof));
         }
@@ -98,7 +98,7 @@ impl Ordering {
         votes.forget_settled(&view);
         Self {
             out: Outbox::new(now),
-            handshake: Some(Handshake::default()),
+            handshake: Some(Handshake::new(&restored)),
             roll_call: RollCall::new(&restored.roll_call, &view),
             blocks: BlockStore::new(&restored, &view),
             pool: Pool::new(link_key),
@@ -112,7 +112,6 @@ impl Ordering {
             proposer: Proposer::new(now),
             watch: LeaderWatch::new(now),
             election: None,
-            incumbent: restored.incumbent,
             view,
         }
     }

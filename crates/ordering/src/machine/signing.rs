@@ -22,6 +22,7 @@ impl Ordering {
             (Unsigned::Pledge(held), _) => {
                 if self.view.safety.on_answered(&held) {
                     self.view.timing.on_sync_done(held.signed_at, now.uptime);
+                    self.view.peers.note_signing_time(now.uptime.since(held.signed_at));
                 }
                 if let Some((pledge, signature)) = held.pledge.zip(signature) {
                     self.publish(pledge, Share { signer: self.view.me, signature });

@@ -39,15 +39,15 @@ impl Ordering {
         let interval = if is_waiting { RESEND } else { view.peers.interval() };
         let has_pinged = view.peers.ping(view.clocks, interval, &mut self.out);
         let is_informed = self.roll_call.awaited(view).next().is_none();
-        let has_woken = self
-            .handshake
-            .take_if(|handshake| is_informed && handshake.is_complete(view))
-            .is_some();
+        let ended = self.handshake.take_if(|it| is_informed && it.is_complete(view));
+        let has_woken = ended.is_some();
         if has_pinged || has_woken || !view.timing.is_quorum_in_reach() {
             view.timing.on_measured(view.peers.measure(view.now).map(|it| it.usual));
         }
-        if has_woken {
-            view.safety.wake();
+        match ended {
+            Some(handshake) if handshake.is_needless(view) => view.safety.go_on(),
+            Some(_) => view.safety.wake(),
+            None => {}
         }
         let is_fenced = view.safety.fence().is_some_and(|fence| view.round <= fence);
         if (has_pinged || has_woken) && is_fenced && view.safety.has_forgotten() {
@@ -116,7 +116,7 @@ impl Ordering {
         // L5: the leader that has failed sits out this one election. Validators can differ on who
         // that is, and a longer bar would split every vote for as long as it lasted.
         let barred = blamed.filter(|_| view.committee.max_faulty() > 0);
-        self.election = Some(Election::new(barred, self.incumbent, view));
+        self.election = Some(Election::new(barred));
     }
 
     fn place_proposals(&mut self) {

@@ -13,7 +13,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Block, CommitCertificate, Committee, Height, QuorumCertificate, Round, Uptime, Verified, Vote,
+    Block, CommitCertificate, Committee, Height, QuorumCertificate, Round, Uptime, ValidatorIndex,
+    Verified, Vote,
 };
 
 pub use mark::{Anchor, Entry, Mark, Pledge};
@@ -60,6 +61,8 @@ pub struct Held {
 
 pub(crate) struct Safety {
     committee: Arc<Committee>,
+    /// It names the first round's leader, whom no rule of safety needs all to agree on.
+    root: Vote,
     rules: Rules,
     sync_info: Arc<SyncInfo>,
     /// The last round sat out after the start. Nothing is pledged until it is known.
@@ -76,6 +79,7 @@ pub(crate) struct Safety {
 impl Safety {
     pub fn new(committee: Arc<Committee>, newest: Option<&VotingRecord>, past: Past) -> Self {
         Self {
+            root: Vote::root(&committee),
             committee,
             rules: newest.map(|record| record.rules).unwrap_or_default(),
             sync_info: newest.map(|record| record.sync_info.clone()).unwrap_or_default(),
@@ -103,7 +107,11 @@ impl Safety {
 
     /// What the highest quorum certificate says.
     pub fn certified(&self) -> Vote {
-        self.sync_info.certified_vote(&self.committee)
+        self.sync_info.certified.as_ref().map_or(self.root, |qc| qc.statement)
+    }
+
+    pub fn set_first_leader(&mut self, leader: ValidatorIndex) {
+        self.root.next_proposer = leader;
     }
 
     /// Whether votes of either kind may be cast for blocks of `round`.
@@ -127,9 +135,14 @@ impl Safety {
         matches!(self.past, Past::Accepted(rank) if self.sync_info.highest_rank() < rank)
     }
 
+    /// Whether its mark is sound, and shows neither a pledge nor an accepted loss in this epoch.
+    pub fn has_signed_nothing(&self) -> bool {
+        self.past == Past::default()
+    }
+
     /// Whether its mark shows no pledge in this epoch.
     pub fn has_blank_mark(&self) -> bool {
-        self.past == Past::default() || matches!(self.past, Past::Accepted(_))
+        self.has_signed_nothing() || matches!(self.past, Past::Accepted(_))
     }
 
     /// Whether `answers` from others are enough to set the fence (S6).
@@ -157,6 +170,11 @@ impl Safety {
     /// S6. Call it once a quorum's sync info has been observed.
     pub fn wake(&mut self) {
         self.rules.sit_out(self.sync_info.round());
+        self.fence = Some(self.rules.given_up());
+    }
+
+    /// S13: it has signed nothing in this epoch, so there is no round to sit out.
+    pub fn go_on(&mut self) {
         self.fence = Some(self.rules.given_up());
     }
 

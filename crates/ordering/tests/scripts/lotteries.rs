@@ -281,7 +281,7 @@ fn l5_in_a_small_committee_no_f_validators_win_more_than_f_elections_in_a_row() 
 }
 
 /// Has a leader of any committee deposed, and returns who wins the election.
-fn depose_by_all(network: &mut Network) -> u16 {
+pub fn depose_by_all(network: &mut Network) -> u16 {
     let round = network.machine(0).status().round;
     for from in network.followers() {
         network.inject_everywhere(from, Message::Complaint(round));
@@ -599,73 +599,6 @@ fn l5_nobody_can_foresee_the_winners_without_their_keys() {
     expect_failure("ordering-20", "was foreseen", || {
         assert!(!is_foreseen(16), "the winner among new keys was foreseen");
     });
-}
-
-/// It may be a liar, so it must not be sure of a second.
-#[test]
-fn l5_the_leader_of_the_epoch_before_is_favoured_in_one_election_only() {
-    for incumbent in [2, 9] {
-        let mut network = Network::unstarted(TestNetwork::new(16));
-        network.incumbent = Some(ValidatorIndex(incumbent));
-        let mut network = network.started();
-        assert_eq!(network.leader(), incumbent);
-        let winners = [(); 20].map(|()| depose_by_all(&mut network));
-        assert!(winners.iter().filter(|&&it| it == incumbent).count() <= 5, "{winners:?}");
-    }
-}
-
-/// One member is down, so the window cannot end by everyone's having entered.
-#[test]
-fn l5_nobody_waits_out_the_window_once_the_incumbent_has_stood() {
-    for (incumbent, must_wait) in [(2, false), (15, true)] {
-        let mut network = Network::unstarted(TestNetwork::new(16));
-        network.incumbent = Some(ValidatorIndex(incumbent));
-        (0..15).for_each(|index| network.start(index));
-        network.run(ms(300));
-        assert_eq!(network.have_all_rejoined(), !must_wait);
-        network.within(ms(1_000), Network::have_all_rejoined);
-        assert_eq!(network.failed_rounds(), 0);
-    }
-}
-
-/// A candidate ends the window before it is verified, so a forged one sends voters to whichever came first.
-#[test]
-fn l5_an_incumbent_that_ends_the_window_with_a_lie_spoils_one_election_at_most() {
-    for (is_forged, shown_to) in [(true, 16), (true, 8), (false, 8), (false, 4)] {
-        let mut network = Network::unstarted(TestNetwork::new(16));
-        network.incumbent = Some(ValidatorIndex(2));
-        network.meddle(move |letter| match &mut letter.message {
-            Message::Proposal(candidate) if candidate.block.header().round == Round(3) => {
-                if letter.from != 2 {
-                    letter.delay = ms(10 * u64::from(letter.from.abs_diff(letter.to)));
-                } else if letter.to >= shown_to {
-                    letter.delay = ms(60_000);
-                } else if is_forged {
-                    candidate.ticket = Some(candidate.signature);
-                }
-            }
-            _ => {}
-        });
-        (0..16).for_each(|index| network.start(index));
-        network.within(ms(2_500), Network::have_all_rejoined);
-        network.order_within(ms(1_000), 0);
-        assert!(network.failed_rounds() <= 1, "forged: {is_forged}, shown to {shown_to}");
-    }
-}
-
-/// One that lags or restarts at a handover may take another for that leader, or know of none.
-#[test]
-fn l5_validators_that_differ_on_the_leader_of_the_epoch_before_lose_one_election_at_most() {
-    for (other, doubters) in [(None, 1), (None, 8), (Some(9), 6), (Some(9), 8), (Some(40), 6)] {
-        let mut network = Network::unstarted(TestNetwork::new(16));
-        for index in network.everyone() {
-            network.incumbent = if index < doubters { other } else { Some(2) }.map(ValidatorIndex);
-            network.start(index);
-        }
-        network.within(ms(5_000), Network::have_all_rejoined);
-        network.order_within(ms(1_000), 0);
-        assert!(network.failed_rounds() <= 1, "{doubters} believe in {other:?}");
-    }
 }
 
 /// Counts the days on which liars win an epoch's first five draws, among 100 members with later keys.

@@ -11,6 +11,7 @@ mod forgeries;
 mod forgetting;
 mod framing;
 mod gaps;
+mod handovers;
 mod invalid_blocks;
 mod leaders;
 mod lotteries;

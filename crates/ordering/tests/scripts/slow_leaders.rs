@@ -31,20 +31,27 @@ fn median_wait(network: &mut Network, authors: &[u16], duration: Duration) -> Du
     waits[waits.len() / 2]
 }
 
+/// Across the world, such a leader is too late for a bundle. If there are any, L4 deposes it first.
 #[test]
 fn l3_a_leader_whose_signer_is_far_away_passes_the_lead_on() {
-    expect_failure("wild-10", "it still leads", || {
-        for mut network in [Network::local(4), settled(16)] {
-            let (slow, failed_rounds) = (network.leader(), network.failed_rounds());
-            network.node_mut(slow).signer_distance = ms(500);
-            network.load(&network.everyone(), ms(5_000));
-            assert_ne!(network.leader(), slow, "it still leads");
-            let height = network.log.len() + 20;
-            network.load(&network.everyone(), ms(70_000));
-            assert!(network.log[height..].iter().all(|it| it.header().proposer.0 != slow));
-            assert_eq!(network.failed_rounds(), failed_rounds);
-        }
-    });
+    for (mut network, has_bundles, failures) in
+        [(Network::local(4), true, 0), (settled(16), false, 0), (settled(16), true, 1)]
+    {
+        let (slow, failed_rounds) = (network.leader(), network.failed_rounds());
+        let load = |network: &mut Network, seconds: usize| {
+            for author in network.everyone().into_iter().cycle().take(20 * seconds) {
+                _ = if has_bundles { network.offer(author) } else { network.state(author) };
+                network.run(ms(50));
+            }
+        };
+        network.node_mut(slow).signer_distance = ms(500);
+        load(&mut network, 5);
+        assert_ne!(network.leader(), slow, "it still leads");
+        let height = network.log.len() + 20;
+        load(&mut network, 70);
+        assert!(network.log[height..].iter().all(|it| it.header().proposer.0 != slow));
+        assert!(network.failed_rounds() <= failed_rounds + failures);
+    }
 }
 
 #[test]

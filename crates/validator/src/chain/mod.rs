@@ -12,8 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchDigest, Block, Commit, CommitCertificate, Height, Timestamp, Uptime, ValidatorIndex,
-    Verified,
+    BatchDigest, Block, BlockDigest, Commit, CommitCertificate, Height, Timestamp, Uptime, Verified,
 };
 
 pub(crate) use self::early::EarlyCommits;
@@ -80,8 +79,6 @@ struct Unwritten {
 pub(crate) struct Chain {
     committed: Tip,
     executed: Tip,
-    /// Of the last block that has been executed since the start.
-    executed_proposer: Option<ValidatorIndex>,
     /// The last executed block, unless the start was not given it.
     executed_block: Option<Arc<Block>>,
     unexecuted: VecDeque<Unexecuted>,
@@ -116,7 +113,6 @@ impl Chain {
         let mut chain = Self {
             committed: executed,
             executed,
-            executed_proposer: None,
             executed_block: restored.blocks().find(|it| it.height() == executed.height).cloned(),
             unexecuted: VecDeque::new(),
             executing: 0,
@@ -179,10 +175,9 @@ impl Chain {
         self.unexecuted.iter().map(|waiting| &waiting.block)
     }
 
-    /// Who proposed the newest block up to `height`, which must not be below the executed one.
-    pub fn last_proposer_by(&self, height: Height) -> Option<ValidatorIndex> {
-        let newest = self.unexecuted().take_while(|block| block.height() <= height).last();
-        newest.map(|block| block.header().proposer).or(self.executed_proposer)
+    /// The block with this name, if it is the last executed one or a later one.
+    pub fn find(&self, digest: BlockDigest) -> Option<&Arc<Block>> {
+        self.executed_block.iter().chain(self.unexecuted()).find(|it| it.digest() == digest)
     }
 
     pub fn has_room(&self) -> bool {
@@ -341,7 +336,6 @@ impl Chain {
         assert_eq!(block.height(), height, "blocks must execute in order");
         self.executing = self.executing.saturating_sub(1);
         self.executed = Tip::of(&block);
-        self.executed_proposer = Some(block.header().proposer);
         self.executed_block = Some(block.clone());
         self.backlog -= block.weight();
         block

@@ -57,7 +57,7 @@ pub struct Carryover {
     pub(crate) least_lag: Option<(Duration, Uptime)>,
     /// When leaders were lately deposed (L3).
     pub(crate) deposed_at: Vec<Uptime>,
-    /// Who proposed the epoch's last block, if the members stay the same (L5).
+    /// Who leads the next epoch's first round, if this process may vote in that (S13).
     pub(crate) incumbent: Option<ValidatorIndex>,
 }
 

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_protocol::{CertifiedHandover, Configuration, Uptime, ValidatorIndex};
+use tidewater_protocol::{CertifiedHandover, Handover, Member, Uptime, ValidatorIndex};
 
 use super::Validator;
 use crate::handover::Departure;
@@ -90,12 +90,17 @@ impl Validator {
         }
     }
 
-    /// A newcomer may not know who led, and would split the vote. So the members must be the same.
+    /// S13: who would have proposed next, if this process has never stopped since before the epoch's
+    /// end. Newcomers do not know that, so those who stay must be a quorum.
     fn incumbent(&self) -> Option<ValidatorIndex> {
         let [only] = self.departure.as_ref()?.handovers() else { return None };
-        let names =
-            |of: &Configuration| Vec::from_iter(of.validators.iter().map(|it| it.name.clone()));
-        let is_same = names(&only.statement.configuration) == names(self.committee.configuration());
-        self.chain.last_proposer_by(only.statement.last.height).filter(|_| is_same)
+        let Handover { last, configuration: next, .. } = &only.statement;
+        self.ordering.as_ref()?.rejoined_at().filter(|&height| height <= last.height)?;
+        let seat_of =
+            |member: &Member| next.validators.iter().position(|it| it.name == member.name);
+        let members = &self.committee.configuration().validators;
+        let leader = &members[self.chain.find(last.block)?.vote().next_proposer.as_usize()];
+        let have_quorum = members.iter().filter_map(seat_of).count() >= next.quorum();
+        seat_of(leader).filter(|_| have_quorum).map(|seat| ValidatorIndex(seat as u16))
     }
 }
