@@ -152,6 +152,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Clients that follow the committee](following-epochs.md)
 - [Seals, old receipts and retired keys](seals-and-old-receipts.md)
 - [A review of time, seals and kept handovers](review-of-time-and-seals.md)
+- [A handover without an election, on the same connections](a-handover-without-an-election.md)
 - [Testing handovers](testing-handovers.md)
 - [Upgrading by replay](upgrade-by-replay.md)
 - [Running two protocol versions](two-live-versions.md)

@@ -19,3 +19,5 @@ they hurry those into round 2, so that the others give up round 3 (S6). Favourin
 
 **Review.** Validators can differ on the incumbent, since one that lags takes the proposer of its own newest block. That only ranks candidates, so it cannot fork the log.
 With 1 to 15 of 16 believing in another, in none or in a non-member, one election failed at most (`l5_validators_that_differ_on_the_leader_of_the_epoch_before_lose_one_election_at_most`). The next is open, as above.
+
+**Later.** [The leader now opens the epoch without an election](../a-handover-without-an-election.md), in committees of any size. The tests of this attack are in ordering's `handovers.rs`.
