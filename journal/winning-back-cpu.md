@@ -113,7 +113,7 @@ dbb4da46 and these changes ran in turn on the EPYC, for 9 s each with 200,000 wa
 | | the workers, µs a transfer | 8.7, 9.1, 9.2 | 6.0, 5.7, 5.8 |
 | | p99, ms | 1,172, 180, 201 | 184, 177, 186 |
 
-The medians are 0.67, 0.70 and 0.79 times the old ones. Do not expect that on hosts with IFMA, where the doubles gain nothing. There we estimate 0.95 times, and 0.9 with the gathering. We measured no ceiling, and no shorter tick.
+The medians are 0.67, 0.70 and 0.79 times the old ones. Do not expect that on hosts with IFMA, where the doubles gain nothing. There we estimate 0.95 times, and 0.9 with the gathering. We did not time the product as it stands, 100 validators, the ceiling or a shorter tick.
 
 ## Not built
 
