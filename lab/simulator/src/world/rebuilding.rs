@@ -102,7 +102,7 @@ fn is_whole(host: &Host) -> bool {
     })
 }
 
-/// As it would for a peer's turn.
+/// As it would for a peer's turn, but only once its archive takes repairs.
 fn vouches(host: &Host) -> bool {
     is_whole(host) && host.awake().is_some_and(|it| it.reviewed == TICKET)
 }
