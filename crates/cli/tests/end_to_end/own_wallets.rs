@@ -1,6 +1,11 @@
 //! A bank without a validator: its connector has only its wallets' keys, and reads are not open.
 
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
 use serde_json::{Value, json};
+use tidewater_client::Stretch;
+use tidewater_protocol::{Currency, WalletKey};
 
 use crate::connector::Connector;
 use crate::connector_keys::payment;
@@ -96,6 +101,43 @@ fn its_feed_is_the_one_that_the_log_gives_through_a_kill_and_from_any_position()
         assert!(all_movements(&feed) == due);
         feed.wait_for_status(200);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_backlog_comes_in_stretches_that_leave_nothing_out() {
+    let folder = Folder::new();
+    let _localnet = private(&folder, 1);
+    let (client, [alice, bob, carol]) =
+        (folder.client(), [ALICE, BOB, CAROL].map(|it| folder.wallet(it)));
+    let mut due = BTreeMap::new();
+    // One account moves only at the ends, and some transfers are of neither.
+    for round in 0..40 {
+        let payee = |it| {
+            if it == 0 && round % 39 == 0 {
+                &carol
+            } else if it % 10 == 1 {
+                &alice
+            } else {
+                &bob
+            }
+        };
+        let pay = async |payee: &WalletKey| {
+            let order = client.order(payee.id(), Currency::USD, 1).await;
+            (payee.id(), *client.submit(alice.sign(&order).unwrap()).await.unwrap().entry())
+        };
+        let paid = join_all((0..1000).map(|it| pay(payee(it)))).await.into_iter();
+        due.extend(paid.filter(|it| it.0 != alice.id()).map(|it| (it.1.position, it.1.id)));
+    }
+    [&bob, &carol].into_iter().for_each(|it| client.read_as(it.id(), it));
+    let from = *due.keys().nth(5).unwrap();
+    let (mut follower, mut stretches) =
+        (client.follow_wallets(&[bob.id(), carol.id()], from), Vec::<Stretch>::new());
+    while stretches.last().is_none_or(|it| due.range(it.end.position..).next().is_some()) {
+        stretches.push(follower.try_next().await.unwrap());
+    }
+    assert!(stretches.len() > 1 && stretches.windows(2).all(|it| it[0].end == it[1].start));
+    let records = stretches.iter().flat_map(|it| &it.records);
+    assert!(records.map(|it| (it.position, it.transfer.id())).eq(due.split_off(&from)));
 }
 
 #[test]
