@@ -14,7 +14,7 @@ use serde_json::json;
 use tidewater_client::Client;
 use tidewater_connector::{
     Connector, Group, LowBalances, Payer, PayerOptions, Store, StoreError, Threshold, Watchlist,
-    Webhook,
+    Webhook, WebhookError,
 };
 use tidewater_protocol::{HoldTerms, Position, WalletId};
 
@@ -117,7 +117,7 @@ impl Connect {
         Ok(ending.unwrap_or(Ending::Success))
     }
 
-    async fn serve(self, output: Output) -> anyhow::Result<Ending> {
+    fn check(&self) -> anyhow::Result<()> {
         let Self { api_token: token, listen, .. } = self;
         ensure!(token.len() >= MIN_TOKEN_BYTES, "--api-token must have at least 16 characters");
         ensure!(
@@ -128,42 +128,52 @@ impl Connect {
             listen.ip().is_loopback() || self.allow_plaintext,
             "the API would listen on {listen} without TLS; add --allow-plaintext if a proxy protects it"
         );
-        let keys =
-            self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
-        let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        let group_key = self.group_key.as_deref().map(wallet_file::read).transpose()?;
-        let listed = self.watch.iter().map(|it| read_wallets(it)).collect::<Result<Vec<_>, _>>()?;
-        let [webhook, low_webhook] = [self.webhook, self.low_balance_webhook].map(|url| {
-            url.zip(self.webhook_secret.as_ref())
-                .map(|(url, secret)| Webhook::new(&url, secret))
-                .transpose()
-        });
-        let (webhook, low_webhook) = (webhook?, low_webhook?);
         let (keep, releases_holds) = (self.keep, self.release_expired_holds);
         ensure!(keep.is_none_or(|it| it >= Duration::from_secs(1)), "--keep must be at least 1s");
         ensure!(
             !releases_holds || keep.is_none_or(|it| it > HoldTerms::MAX_LIFE),
             "--release-expired-holds finds them among the movements, so --keep must be over 30d"
         );
-        // SQLite makes its files itself, and they hold payments.
-        rustix::process::umask(0o077.into());
+        Ok(())
+    }
 
-        let (genesis, client) = self.connection.open().await?;
-        let first = check_first(&client, self.from).await;
+    fn webhook_at(&self, url: Option<&str>) -> Result<Option<Webhook>, WebhookError> {
+        url.zip(self.webhook_secret.as_deref())
+            .map(|(url, secret)| Webhook::new(url, secret))
+            .transpose()
+    }
+
+    async fn open_store(&self, client: &Client) -> anyhow::Result<Store> {
+        let first = check_first(client, self.from).await;
         if !self.trust_wal {
             Store::check_log(&self.database)?;
         }
-        let store = match Store::open_with(
-            &self.database,
-            self.database_connections,
-            genesis.network(),
-            first.as_ref().ok().copied(),
-        )
-        .await
-        {
-            Err(StoreError::NoBeginning) => return first.map(|_| Ending::Error),
-            store => store?,
-        };
+        let (network, beginning) =
+            (client.network().committee().network(), first.as_ref().ok().copied());
+        match (
+            Store::open_with(&self.database, self.database_connections, network, beginning).await,
+            first,
+        ) {
+            (Err(StoreError::NoBeginning), Err(cause)) => Err(cause),
+            (store, _) => Ok(store?),
+        }
+    }
+
+    async fn serve(self, output: Output) -> anyhow::Result<Ending> {
+        self.check()?;
+        let keys =
+            self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        let group_key = self.group_key.as_deref().map(wallet_file::read).transpose()?;
+        let listed = self.watch.iter().map(|it| read_wallets(it)).collect::<Result<Vec<_>, _>>()?;
+        let webhook = self.webhook_at(self.webhook.as_deref())?;
+        let low_webhook = self.webhook_at(self.low_balance_webhook.as_deref())?;
+        // SQLite makes its files itself, and they hold payments.
+        rustix::process::umask(0o077.into());
+        let (_, client) = self.connection.open().await?;
+        let store = self.open_store(&client).await?;
+        let Self { api_token: token, listen, release_expired_holds: releases_holds, keep, .. } =
+            self;
         let handovers = client.network().handovers_file().expect("the command keeps them");
         let watchlist =
             Watchlist::open(store.clone(), handovers, Position(self.from), self.unwatch).await;

@@ -289,7 +289,7 @@ fn b8_nothing_that_was_signed_before_a_loss_is_paid_after_it() {
     let transfers = claims(&testnet, status(&testnet, 0).head, 4);
     (0..4).for_each(|index| testnet.stop(index));
     // The first has forgotten nothing, and so takes such an order.
-    (1..4).for_each(|index| _ = accept(&testnet, index).unwrap());
+    (1..4).for_each(|index| accept(&testnet, index).unwrap());
     testnet.start_the_rest();
     std::thread::scope(|scope| {
         for (index, transfer) in transfers.iter().enumerate() {
