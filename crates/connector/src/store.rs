@@ -90,6 +90,12 @@ impl Store {
         if update.rows_affected() == 0 {
             return change.rollback().in_time().await.map(|()| false);
         }
+        if cursor.bookmark.is_none() {
+            // Nothing was filed without a bookmark, so the recheck would only read these again.
+            let update =
+                query("UPDATE feed SET rechecked = $1 WHERE NOT EXISTS (SELECT 1 FROM movements)");
+            update.bind(end.position.0.cast_signed()).execute(&mut *change).in_time().await?;
+        }
         let insert =
             "INSERT INTO movements VALUES ROWS ON CONFLICT (number) DO NOTHING RETURNING number";
         let inserted = for_rows(&mut change, insert, &rows, 4, |to, (number, texts)| {

@@ -58,6 +58,8 @@ struct Reading<K> {
     kept: K,
     opening: Option<Confirmed<Balance>>,
     closing: Option<Confirmed<Balance>>,
+    /// The positions of some records that it had to pass before it came to its end, newest first.
+    passed: Vec<Position>,
 }
 
 /// The same for a statement.
@@ -81,19 +83,19 @@ pub(crate) struct End {
     earlier: Option<Height>,
     /// Whether the reading and both its counts are of debits alone (E23).
     debits: bool,
-    /// The position of the closing balance's last transfer, if that is known. It spares a poll of the quorum.
-    latest: Option<Position>,
+    /// A transfer from which to read back, if one is known. It spares a poll of the quorum.
+    cursor: Option<Position>,
 }
 
 impl From<Balance> for End {
     fn from(closing: Balance) -> Self {
-        Self { closing, earlier: None, debits: false, latest: None }
+        Self { closing, earlier: None, debits: false, cursor: None }
     }
 }
 
 impl From<DebitCount> for End {
     fn from(DebitCount(closing): DebitCount) -> Self {
-        Self { closing, earlier: None, debits: true, latest: None }
+        Self { closing, earlier: None, debits: true, cursor: None }
     }
 }
 
@@ -162,7 +164,7 @@ impl Client {
             let height = confirm_closing_height(&self.directory().roster(), currency, until).await;
             end.earlier = height.ok().filter(|&height| height < end.closing.height);
         }
-        let Reading { kept, opening, closing } =
+        let Reading { kept, opening, closing, .. } =
             self.reading(Start::Since(since), end, keep).await?;
         Ok(Period { kept, opening, closing: closing.unwrap_or(latest) })
     }
@@ -179,17 +181,25 @@ impl Client {
 
     /// The same up to `block`, and the checkpoint there. `closing` is of that block or a later one, and
     /// `latest` is the position of its last transfer.
+    ///
+    /// A validator can begin near that block only if it is in its archive. So this also gives `signposts`
+    /// for the next call: positions of later transfers, newest first.
     pub(super) async fn history_until<T>(
         &self,
         start: Start,
         (closing, latest): (Balance, Option<Position>),
         block: &BlockResults,
+        mut signposts: Vec<Position>,
         keep: impl Fn(LogRecord) -> Option<T> + Copy,
-    ) -> Result<(Vec<T>, Checkpoint), ReadError> {
+    ) -> Result<(Vec<T>, Checkpoint, Vec<Position>), ReadError> {
         let earlier = (latest >= Some(block.next_position())).then_some(block.height);
-        let end = End { earlier, latest: latest.filter(|_| earlier.is_none()), ..closing.into() };
+        signposts.retain(|&it| it >= block.next_position());
+        let cursor = if earlier.is_some() { signposts.last().copied() } else { latest };
+        let end = End { earlier, cursor, ..closing.into() };
         let reading = self.listing(start, end, keep).await?;
-        Ok((reading.kept, reading.closing.map_or(closing, |it| it.statement).into()))
+        signposts.extend(reading.passed);
+        signposts.dedup();
+        Ok((reading.kept, reading.closing.map_or(closing, |it| it.statement).into(), signposts))
     }
 
     async fn listing<T>(
@@ -227,11 +237,13 @@ async fn history_from<K: Default>(
     keep: impl Fn(&mut K, LogRecord),
     verified: &AtomicU32,
 ) -> Result<Reading<K>, ReadError> {
-    let mut reading = Reading { kept: K::default(), opening: None, closing: None };
-    let (mut count, mut oldest, mut next) = (0, None::<(Position, Height)>, None);
+    let mut reading =
+        Reading { kept: K::default(), opening: None, closing: None, passed: Vec::new() };
+    let (mut count, mut oldest, mut next, mut later) = (0, None::<(Position, Height)>, None, 0);
     let take = |record: LogRecord| {
         if record.height > earlier.unwrap_or(closing.height) {
-            next = Some(record.position);
+            reading.passed.extend((later % MAX_PAGE_RECORDS == 0).then_some(record.position));
+            (next, later) = (Some(record.position), later + 1);
         } else {
             (count, oldest) = (count + 1, Some((record.position, record.height)));
             keep(&mut reading.kept, record);
@@ -278,7 +290,7 @@ async fn history_from<K: Default>(
 async fn walk(
     validator: &Validator,
     start: Start,
-    End { closing, earlier, debits, latest }: End,
+    End { closing, earlier, debits, cursor }: End,
     mut take: impl FnMut(LogRecord),
     verified: &AtomicU32,
 ) -> Result<Option<Height>, ReadError> {
@@ -289,8 +301,7 @@ async fn walk(
     };
     let limit = (due + SPARE_RECORDS).min(MAX_PAGE_RECORDS as u64) as usize;
     let newest = StatementQuery::newest(closing.wallet, closing.currency, limit);
-    let mut query =
-        StatementQuery { proofs: true, near: earlier, debits, cursor: latest, ..newest };
+    let mut query = StatementQuery { proofs: true, near: earlier, debits, cursor, ..newest };
     loop {
         let page = with_retries(move || validator.statement(query)).await?;
         verified.fetch_add(page.records.len() as u32, Relaxed);

@@ -37,6 +37,8 @@ pub struct WalletsFollower {
     bookmark: Bookmark,
     /// Of the accounts that are known to have no transfer between the checkpoint and the bookmark.
     checkpoints: HashMap<Account, Checkpoint>,
+    /// Positions in the accounts' backlogs, newest first.
+    signposts: HashMap<Account, Vec<Position>>,
     /// The books whose unpaid entries are followed too, and how far each has been read.
     books: HashMap<WalletId, u64>,
     /// Those entries from the bookmark on.
@@ -52,9 +54,18 @@ impl Client {
         wallets: &[WalletId],
         from: impl Into<Bookmark>,
     ) -> WalletsFollower {
-        let (checkpoints, books, unpaid, is_caught_up) = Default::default();
+        let (checkpoints, signposts, books, unpaid, is_caught_up) = Default::default();
         let (client, survey, bookmark) = (self.clone(), self.survey(wallets), from.into());
-        WalletsFollower { client, survey, bookmark, checkpoints, books, unpaid, is_caught_up }
+        WalletsFollower {
+            client,
+            survey,
+            bookmark,
+            checkpoints,
+            signposts,
+            books,
+            unpaid,
+            is_caught_up,
+        }
     }
 }
 
@@ -133,8 +144,12 @@ impl WalletsFollower {
         let readings = Vec::from_iter(self.moved(findings).map(|(account, it)| {
             let start = self.checkpoints.get(&account).copied().map_or(unknown, Start::After);
             let closing = (closing(account, it), it.latest);
+            let signposts = self.signposts.get(&account).cloned().unwrap_or_default();
             async move {
-                client.history_until(start, closing, &last, keep).await.map(|it| (account, it))
+                client
+                    .history_until(start, closing, &last, signposts, keep)
+                    .await
+                    .map(|it| (account, it))
             }
         }));
         let readings: Vec<_> = tokio::select! {
@@ -147,7 +162,8 @@ impl WalletsFollower {
         let resting = accounts_in(findings).filter(|it| it.1.latest < Some(position));
         self.checkpoints
             .extend(resting.map(|(account, it)| (account, closing(account, it).into())));
-        for (account, (kept, checkpoint)) in readings {
+        for (account, (kept, checkpoint, signposts)) in readings {
+            self.signposts.insert(account, signposts);
             records.extend(kept);
             self.checkpoints.insert(account, checkpoint);
         }
