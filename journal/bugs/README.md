@@ -746,6 +746,7 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [books-10: two connectors with the same options paid a key twice](books-10-two-group-wallets.md)
 - [books-11: with `--horizon`, a connector paid again what its old database had paid](books-11-a-horizon-on-an-old-database.md)
 - [books-12: a running Rust outbox paid what its folder had called rejected](books-12-a-loss-that-a-copy-cannot-see.md)
+- [once-20: a connector behind PgBouncer, and calls that nobody counted](once-20-a-connector-behind-a-pooler.md)
 - [groups-1: each call reads the book of every wallet in the group](groups-1-a-read-for-each-wallet.md)
 - [books-13: a Java outbox with a horizon stopped paying](books-13-a-horizon-after-the-last-earlier-debit.md)
 - [books-14, books-15, books-16: what the attack on books left open](books-14-what-the-attack-left-open.md)

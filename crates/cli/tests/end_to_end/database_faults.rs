@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::thread;
 
+use tidewater_testkit::expect_failure;
+
 use crate::connector::Connector;
 use crate::feed::{pay, refusal, watching};
 use crate::harness::{BOB, Folder, eventually, free_ports, signal};
@@ -137,6 +139,25 @@ fn a_pooler_with_few_sessions_keeps_room_for_its_other_clients() {
         .args(["-Atc", "SELECT 1", &url.replace("/postgres", "/template1")])
         .output();
     assert_eq!(other.unwrap().stdout, b"1\n");
+}
+
+#[test]
+fn a_pooler_that_is_reloaded_in_transaction_mode_causes_no_panic() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let (pooler, url) = postgres.pooler("pool_mode = session\nserver_round_robin = 1");
+    let connector = logging(&folder, &format!("--database {url}"));
+    assert_files(&folder, &connector, "1.00");
+    let call =
+        || thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(|| connector.status())));
+    call();
+    postgres.reload(&pooler, "= session", "= transaction");
+    expect_failure("once-20", "it has panicked", || {
+        for _ in 0..200 {
+            call();
+            assert!(!folder.read("log").contains("panicked"), "it has panicked");
+        }
+    });
 }
 
 #[test]

@@ -80,6 +80,13 @@ impl Postgres {
         (pooler, format!("postgres://bank@127.0.0.1:{port}/postgres"))
     }
 
+    /// Has the running pooler take a changed setting.
+    pub fn reload(&self, pooler: &Process, old: &str, new: &str) {
+        let path = self.folder.path().join("pooler.ini");
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(old, new)).unwrap();
+        signal("HUP", pooler.0.id().into());
+    }
+
     /// Both are in PEM.
     pub fn serve_tls(&self, certificate: &str, key: &str) {
         let owner = self.folder.path().metadata().unwrap().uid();
