@@ -4,7 +4,7 @@
 
 **Cause.** Not known. We blame starved cores, without proof. One way to silence `/ready`, a look-up of a block in the console, is mended.
 
-**Test.** `p6_holds_when_a_bare_quorum_restarts_on_a_tenth_of_a_core` has the second gap's fault under overload, and is expected to fail, by under 60 s.
-In three seeds, the longest gaps were 2.5 to 3.3 s with a quarter of a core, 13 to 50 s with a tenth, and 41 to 82 s with a twentieth. So starvation alone can do it, as in [campaign-4](campaign-4-older-failures.md). That does not prove that it did.
+**Test.** `p6_holds_when_a_bare_quorum_restarts_on_a_tenth_of_a_core` has the second gap's fault under overload, and holds since [the SDK stopped flooding busy validators](../busy-within-a-second.md). The gaps of ten seeds fell from 13 to 47 s to under 6 s.
+Before that, in three seeds, the longest gaps were 2.5 to 3.3 s with a quarter of a core, 13 to 50 s with a tenth, and 41 to 82 s with a twentieth. So starvation alone can do it, as in [campaign-4](campaign-4-older-failures.md). That does not prove that it did.
 
 **On real processes** the seed of the first gap passed later, and eight restarts like the second took at most 2.3 s without overload. Eight more, of five among seven on four busy cores, took at most 1.6 s.
