@@ -79,7 +79,7 @@ fn c12_a_validator_that_is_told_to_stop_sends_clients_elsewhere_and_no_longer_vo
     let other = (stopping + 1) % 4;
     testnet.pay(stopping, &testnet.transfer()).unwrap();
     let node = testnet.nodes[stopping].take().unwrap();
-    let (drain, (drained, has_drained)) = (node.drain(), std::sync::mpsc::channel());
+    let (drain, (drained, has_drained)) = (node.drain(), std::sync::mpsc::sync_channel(1));
     let (end, ended) = tokio::sync::oneshot::channel::<()>();
     let stop = async move {
         drain.await;
