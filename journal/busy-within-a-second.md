@@ -5,7 +5,7 @@
 On 100 hosts with withholders, a fifth of all executed bytes took no effect, and nobody knew who had made them. We suspected parcels.
 Under twice the capacity, the caller heard "busy" after 15 s, and accepted transfers waited as long ([the baseline](starved-hosts.md#the-baseline)).
 
-All figures here are simulated, with one run each unless a row says more. The command is
+The figures are simulated, but for [one table](#on-real-processes), with one run each unless a row says more. The command is
 
     tidewater-lab sim --validators 31 --seeds 100 --weight 128 --situation starved-third-withholds
 
@@ -47,6 +47,19 @@ Probes therefore added 3 to 6% of load to every starved run, which 31 real clien
 The first change's runs also had one that we did not keep, `LostUpTo` below. The overload rule's "before" is a build in which it never fired.
 The old SDK carried 161 in that overload of 13, with 16 million refusals. All these runs have the validators from before the one controller.
 The remaining wait of accepted transfers is inside the validators.
+
+## On real processes
+
+    tidewater-lab bench --validators 4 --wallets 10000 --author-rate-mb 1 --rate 20000 --seconds 20 --warm-up 6
+
+The rate caps carry 8,000 a second, so this is 2.5 times the capacity. Both Rust SDKs ran once, side by side on a busy machine, against the validators of ecec02b7.
+
+| SDK | acked a second | accepted, p50 / p99 | refused after, p50 / p99 | acked in all |
+|---|--:|--:|--:|--:|
+| before | 7,969 | 15.1 / 16.0 s | 15.3 / 15.6 s | 286,001 |
+| after | 7,946 | 0.35 / 0.65 s | 0.39 / 0.52 s | 165,118 |
+
+The last column is the price. These callers never send again, and the old backlog was still paid for 15 s after the load had ended. We did not time Java or Python.
 
 ## How an overload is told from a fault
 

@@ -85,7 +85,7 @@ impl Costs {
             self.ordered_expired_share,
             self.served_bytes_per_payload_byte,
         ]
-        .map(|share| figure(share.map(|share| share * 100.0), 1));
+        .map(|share| figure(share.map(|share| share.abs() * 100.0), 1));
         format!("ordered {repeats}% repeats and {expired}% expired; served {served}% of the log")
     }
 
