@@ -173,6 +173,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The Python outbox on books](books-in-python.md)
 - [The connector and `pay-file` on books](the-connector-on-books.md)
 - [Trying to break books](breaking-books.md)
+- [A connector for a bank without a validator](without-a-validator.md)
 - [A claim holds for one epoch](claims-and-losses.md)
 - [A review of paying through the connector, and of `pay-file`](review-of-the-connector.md)
 - [Charging work to whoever asked for it](charging-for-work.md)

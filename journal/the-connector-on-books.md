@@ -78,4 +78,4 @@ A file of one row took 85 to 127 ms, where it took 241 to 288. One call took 16 
 | 2,000 | 540 | 4,200 | 960 | 4,100 ms | 15,900, and 11 ms for one |
 
 The first version went through the outbox's general search for each book. A loop without waits now picks the books that may have the key. The fix of books-1 then gave most of that back, since each book is one read. Its column is of a development build.
-**So a connector with hundreds of wallets is far slower than before.** Only its first payment and a look-up gained: 5 s and 4 s, where they took 69 s and 20 s. One call that gives the signed heads of many books would close most of the gap. Until then, such a bank can split its wallets among connectors, which a group wallet makes safe.
+[A survey](without-a-validator.md) has since brought one call down to 40 ms. **So a connector with hundreds of wallets is far slower than before.** Only its first payment and a look-up gained: 5 s and 4 s, where they took 69 s and 20 s. One call that gives the signed heads of many books would close most of the gap. Until then, such a bank can split its wallets among connectors, which a group wallet makes safe.
