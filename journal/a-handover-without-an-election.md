@@ -21,7 +21,7 @@ One validator of 31 simulated hosts at 150,000 a second, in seconds after its la
 | receipts flow | about 1.1 | 0.77 |
 
 Real processes add a cost that the simulator lacks. With new keys every connection was closed, and made again in two round trips. A call that came before the peer had entered the epoch was refused.
-On 31 real processes that doubled the stall, and tripled the worst second's p99. So the guess that cold links matter was right.
+On 31 real processes that added 0.7 s to the stall, and more than doubled the worst second's p99. So the guess that cold links matter was right.
 
 ## What we changed
 
@@ -72,6 +72,23 @@ What is left is one message for the handover's shares, and then a transfer's usu
 
 **The simulator cannot judge a change of 100 keys.** It makes one payment in 128 and shrinks the rate caps to match, but every key change is real. So each blocks its author for seconds, and the p99 is 4 s before the handover has begun.
 Under that backlog the stall went from 1.96 to 1.21 s. Among 31 the same effect causes the worst second of seed 0.
+
+## All restart, and then all change their keys
+
+This is `faults/targets/maintenance.toml`: ten waves, 8 s apart. The limits are a stall of 2 s and a wait of 5 s. Every transfer had its receipt in each run.
+
+| run | stall*, s | worst second's p99, s | worst wait, s |
+|---|---|---|---|
+| 31 simulated hosts at 150,000 a second, before: seeds 0 and 1 | 1.41, 1.09 | 2.21, 1.71 | 2.4, 1.9 |
+| the same now: seed 0. We stopped seed 1 for lack of time | 0.79 | 1.57 | under 5 |
+| 10 real processes at 1,000 a second, on four cores of a very busy machine | 0.81 | 3.11 | 3.1 |
+
+So the simulator kept those limits before too, since its starts cost nothing and its links never needed new handshakes. We have not run this on idle cores, among 100, or on hosts.
+Every figure on this page is from before the present controller of windows.
+
+**A dead leader or region** costs an election, [which we kept](keeping-the-election.md). Among 31 simulated hosts, a dead leader stalled receipts for 1.2 s, with a worst second's p99 of 1.85 s.
+With the best placed third dead, that p99 was 2.7 to 3.1 s, and the worst wait 3.3 s. In the seed that we traced, receipts paused for 1.9 s: 0.8 s until the TC, 0.35 s for the window, and 0.8 s until the winner's block had its receipts.
+Late batches were bundled during the election, so they added nothing. That leaves almost no margin under 2 s, and we changed nothing there.
 
 ## Costs
 
