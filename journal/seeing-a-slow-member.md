@@ -26,6 +26,8 @@ The core thread counts, and publishes the result once a second. With a shared lo
 It is a message of its own, with four numbers and no text. Earlier releases would count an unknown message as malformed and raise an alert, so it is sent only from protocol version 7.
 During an upgrade from version 6, `tidewater status` still shows who has the new release, since it asks each member.
 
-## Not measured
+## What it misses
 
-A test stops a signer for good. We did not repeat the trial with one that is frozen in turns, or look at the figures on a wide-area network.
+A slow *leader* votes in time, since its vote leaves with its block. We froze one of five idle validators for 1.2 s in every 1.4. It had the lead at the end, and showed 59%, against 95 to 100% for the others.
+
+A test stops a signer for good. We did not freeze only a signer in turns, or look at the figures on a wide-area network.
