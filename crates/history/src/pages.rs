@@ -308,7 +308,10 @@ impl Pages {
     pub fn parts(&self) -> impl Iterator<Item = Result<Bytes, Error>> {
         let end = self.id.size_bytes.max(1);
         let starts = (0..end).step_by(STEP_BYTES as usize);
-        starts.map(move |start| self.read(start..end.min(start.saturating_add(STEP_BYTES))))
+        starts.map(move |start| {
+            give_way_before(start);
+            self.read(start..end.min(start.saturating_add(STEP_BYTES)))
+        })
     }
 
     /// The same with many requests at once, for a distant store.
@@ -367,5 +370,12 @@ impl Excerpt {
         let (own, above) = bytes.split_at(span.size_bytes().min(bytes.len()));
         span.parents().map_or(Ok(()), |parents| Self::check(parents, above))?;
         span.check(own, above)
+    }
+}
+
+/// A pass over a file pauses between its parts, if its thread [spreads](tidewater_scheduler::spread) its work.
+pub(crate) fn give_way_before(start: u64) {
+    if start > 0 {
+        tidewater_scheduler::give_way();
     }
 }

@@ -10,6 +10,7 @@ use tidewater_storage::Error;
 use twox_hash::XxHash3_64;
 
 use crate::Pages;
+use crate::pages::give_way_before;
 
 /// Each part's length and checksum.
 #[derive(Clone)]
@@ -26,6 +27,7 @@ impl Sums {
     pub fn parts(&self, pages: &Pages) -> impl Iterator<Item = Result<Bytes, Error>> {
         self.0.iter().scan(0, move |end, &(size_bytes, sum)| {
             let range = std::mem::replace(end, *end + size_bytes)..*end;
+            give_way_before(range.start);
             let same =
                 pages.source.read(range.clone()).ok().filter(|it| XxHash3_64::oneshot(it) == sum);
             Some(same.map_or_else(|| pages.read(range), Ok))

@@ -18,6 +18,7 @@ mod lines;
 mod priority;
 mod readers;
 mod schedule;
+mod spreading;
 mod turns;
 mod waiting;
 
@@ -27,6 +28,7 @@ pub use lines::{Party, READ_PARTS};
 pub use priority::{Priority, charge_thread, thread_cpu_time};
 pub use readers::{Readers, Turn};
 pub use schedule::{Rank, Schedule, Shift};
+pub use spreading::{give_way, spread};
 pub use turns::Turns;
 pub use waiting::{SHORT_LINE, Stage};
 

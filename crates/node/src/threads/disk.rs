@@ -8,6 +8,7 @@ use tidewater_protocol::{Epoch, SignerSet};
 use tidewater_replica::{
     Chunker, Cutter, Keeper, LogWriter, Prepared, Repairer, Scrubber, Tally, VoteWriter,
 };
+use tidewater_scheduler::spread;
 use tidewater_validator::{Execution, Input};
 
 use super::{Stop, gathering};
@@ -99,7 +100,9 @@ pub(crate) fn execute(parts: &Parts, line: Receiver<Receiver<Ready>>) -> Result<
 
 pub(crate) fn chunk(parts: &Parts, mut chunker: Chunker) -> Result<(), Stop> {
     loop {
-        let rest = if chunker.step()? { Duration::ZERO } else { chunker.rest() };
+        let is_urgent = chunker.is_late() || !parts.queries.is_caught_up();
+        let rest =
+            if spread(is_urgent, || chunker.step())? { Duration::ZERO } else { chunker.rest() };
         parts.mailboxes.rest(rest)?;
     }
 }

@@ -42,6 +42,11 @@ impl Chunker {
         Ok(has_advanced)
     }
 
+    /// Whether execution waits for cuts, or soon will.
+    pub fn is_late(&self) -> bool {
+        self.shared.uncut.read().is_cutter_late()
+    }
+
     /// How long that rest is.
     pub fn rest(&self) -> Duration {
         let is_cut_due = !self.shared.uncut.read().due.is_empty();
