@@ -89,6 +89,22 @@ fn d4_peers_that_ordering_has_banned_get_no_share_of_the_capacity_however_much_t
 }
 
 #[test]
+fn d21_the_others_share_a_slow_members_part_of_the_window() {
+    let [whole_window, shared_window] = [&[][..], &[5, 6]].map(|slow| {
+        let mut cluster = Cluster::new(7);
+        cluster.set_slow(0, slow);
+        for _ in 0..40 {
+            cluster.input(0, |machine, now, _| {
+                (1..7).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
+            });
+            cluster.run(ms(100));
+        }
+        last_window_granted(&cluster)
+    });
+    assert!((7 * whole_window).abs_diff(5 * shared_window) < 7);
+}
+
+#[test]
 fn d21_a_slow_member_is_given_no_parcel_and_takes_none() {
     let mut cluster = Cluster::new(7);
     cluster.connect_all();
