@@ -91,6 +91,8 @@ tests:
         values: 0+60x41
       - series: tidewater_work_seconds_sum{kind="sign-vote"}
         values: 0+1x20 40+20x20
+      - series: tidewater_peer_stepped_back{peer="1"}
+        values: 0x20 1x20
     promql_expr_test:
       - eval_time: 20m
         expr: ALERTS
@@ -125,6 +127,7 @@ tests:
           - { labels: '{alertname="TidewaterCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerDown"}', value: 1 }
           - { labels: '{alertname="TidewaterMemberVotesLate"}', value: 1 }
+          - { labels: '{alertname="TidewaterMemberSteppedBack"}', value: 1 }
           - { labels: '{alertname="TidewaterSignerSlow"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerSlow"}', value: 1 }
           - { labels: '{alertname="TidewaterPeerMisbehaving"}', value: 2 }

@@ -274,6 +274,16 @@ groups:
             Tell that member to check its signer, its disk and its CPU. Once a third are down, every payment
             waits for it. If the alert names most members, check your own link.
 
+      - alert: TidewaterMemberSteppedBack
+        expr: avg_over_time(tidewater_peer_stepped_back[5m]) > 0.5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Validator {{ $labels.peer }} stores batches far more slowly than most, and turns clients away."
+          description: >-
+            Tell that member to check its CPU, its disk and its link. Its clients pay through other validators
+            meanwhile, if they can reach them.
+
       - alert: TidewaterSignerSlow
         expr: |
           rate(tidewater_work_seconds_sum{kind="sign-vote"}[2m])

@@ -77,6 +77,8 @@ pub struct Status {
     pub is_disk_full: bool,
     /// Each author's use of its window.
     pub windows: Vec<Usage>,
+    /// The members that are spared work because they are slow (D21).
+    pub slow_members: SignerSet,
 }
 
 /// One validator's part in spreading batches. See the [crate's documentation](crate).
@@ -377,6 +379,7 @@ impl Dissemination {
             intake_bytes: self.intake.bytes(),
             wanted_batches: self.fetcher.len(),
             is_disk_full: self.writes.is_disk_full(),
+            slow_members: self.presence.slow.clone(),
             windows: self.committee.members().map(|author| self.holdings.usage(author)).collect(),
         }
     }

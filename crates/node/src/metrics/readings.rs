@@ -41,7 +41,7 @@ impl Collector for Readings {
         self.write_history(&mut page)?;
         self.write_queues(&mut page, &status)?;
         self.write_peers(&mut page, &status)?;
-        self.write_members(&mut page)?;
+        self.write_members(&mut page, &status)?;
         self.write_certificate(&mut page)?;
         self.write_machine(&mut page)
     }
@@ -173,7 +173,10 @@ impl Readings {
         })
     }
 
-    fn write_members(&self, page: &mut Page) -> fmt::Result {
+    fn write_members(&self, page: &mut Page, status: &Status) -> fmt::Result {
+        let (seat, slow) = (self.0.seat(), &status.dissemination.slow_members);
+        let spared = seat.committee.members().map(|it| (it.0, slow.contains(it).into()));
+        page.by_peer((Gauge, "peer_stepped_back", "1 while it is spared work as slow."), spared)?;
         let members = self.0.queries.progress.borrow().members.clone();
         let members = (0_u16..).zip(&*members);
         let votes = members
