@@ -23,8 +23,6 @@
 //! there, an author's window is granted by those who do the work, and a busy
 //! author shares its load.
 
-#[allow(unused_macros)]
-macro_rules! kn { ($name:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($d as f64, |it| it.parse().unwrap())); *V }}; }
 mod action;
 mod author;
 mod collector;

@@ -59,16 +59,9 @@ impl Average {
 
 /// L12: a member with a higher average than this is slow. So under half are, whatever anyone says.
 pub(crate) fn slow_above(averages: impl Iterator<Item = Duration>) -> Duration {
-    let mut averages = Vec::from_iter(averages);
-    averages.sort_unstable();
-    let Some(&median) = averages.get(averages.len() / 2) else { return Duration::MAX };
-    // A third that is very slow would otherwise raise the median, and hide those that are needed.
-    let limit = |typical: Duration| 2 * typical + SLOW_MARGIN;
-    let others = averages.partition_point(|&average| average <= limit(median));
-    if std::env::var("TWO").is_err() {
-        return limit(median);
-    } // KNOB
-    limit(averages[others / 2]).max(median)
+    let averages = Vec::from_iter(averages);
+    let median = reached_by(averages.len().div_ceil(2).max(1), averages.into_iter());
+    median.map_or(Duration::MAX, |median| 2 * median + SLOW_MARGIN)
 }
 
 /// The longest time that `count` of `times` reach. With f+1, liars cannot raise it above all honest ones.

@@ -10,8 +10,6 @@
 //! that honest validators must keep even when no client happens to suffer. `lab/simulator/README.md`
 //! says how to use it.
 
-#[allow(unused_macros)]
-macro_rules! kn { ($name:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($d as f64, |it| it.parse().unwrap())); *V }}; }
 mod agenda;
 mod campaign;
 mod clients;

@@ -85,7 +85,7 @@ impl Checkers {
         // Any may lie about its delay, so its rank does not show that it signs. It takes both.
         let far = SignerSet::from_iter(self.ranking.iter().skip(committee.quorum()).copied());
         prompt.sort_by_key(|&peer| {
-            ((presence.is_slow(peer) && kn!("CHECKS", 1) > 0.0), Some(peer) == self.leader, far.contains(peer))
+            (presence.is_slow(peer), Some(peer) == self.leader, far.contains(peer))
         });
         Excused::all_but(prompt.into_iter().take(named_peers(committee)).chain([step.limits.me]))
     }
@@ -102,7 +102,7 @@ impl Checkers {
         let mut peers = self.quickest_first(step, |peer| !is_prompt(peer));
         peers.extend(self.quickest_first(step, is_prompt));
         peers.sort_by_key(|&peer| {
-            (presence.is_live(step.now, peer), (presence.is_slow(peer) && kn!("CHECKS", 1) > 0.0), Some(peer) == self.leader)
+            (presence.is_live(step.now, peer), presence.is_slow(peer), Some(peer) == self.leader)
         });
         let spare = committee.quorum() - committee.one_honest();
         Excused::only(
@@ -122,7 +122,7 @@ impl Checkers {
         let (turn, count) = (self.start + step.limits.me.as_usize(), peers.len());
         peers.rotate_left(turn.wrapping_mul(LARGE_PRIME) % count.max(1));
         let weigh = |(weight, peer)| {
-            (self.delays.get(&peer).copied().unwrap_or_default().mul_f64(kn!("CHECKS", 1).min(kn!("WEIGH", 1))) * weight, weight, peer)
+            (self.delays.get(&peer).copied().unwrap_or_default() * weight, weight, peer)
         };
         let mut weighed = Vec::from_iter((count as u32..).zip(peers).map(weigh));
         weighed.sort_unstable();

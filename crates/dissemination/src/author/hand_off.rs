@@ -128,7 +128,7 @@ impl HandOff {
     }
 
     pub fn has_returners(&self, now: Uptime) -> bool {
-        kn!("RETURNERS", 1) > 0.0 && self.returners_rest_until <= now && self.helpers.iter().any(|it| it.is_returning(now))
+        self.returners_rest_until <= now && self.helpers.iter().any(|it| it.is_returning(now))
     }
 
     /// A returner must pass a trial before anybody waits for it. Once any parcel has been lost, all must.
@@ -149,8 +149,7 @@ impl HandOff {
             // One that is new gets a single parcel at a time.
             let most_bytes = if helper.has_batched { step.limits.soon_bytes() } else { 0 };
             presence.is_live(step.now, peer)
-                && !(kn!("PARCELS", 1) > 0.0 && presence.is_slow(peer))
-                && kn!("HELPERS", 1) > 0.0
+                && !presence.is_slow(peer)
                 && helper.rests_until <= step.now
                 && helper.unseen_bytes <= most_bytes
                 && (among == Among::All || helper.is_returning(step.now))

@@ -42,7 +42,7 @@ impl Dissemination {
     /// Says how far apart the dates are of the blocks that wait for the executor. Blocks that wait
     /// for a batch do not count, since liars can cause that.
     pub fn set_execution_lag(&mut self, lag: Duration) {
-        self.waits.execution_lag = if kn!("LAG", 0) > 0.0 && self.presence.is_slow(self.limits.me) { Duration::ZERO } else { lag };
+        self.waits.execution_lag = lag;
     }
 
     /// How long peers' batches have lately waited here (D2).
@@ -106,7 +106,7 @@ impl Dissemination {
     /// push, and have to fetch them all again.
     pub(super) fn block_committed(&mut self, step: &Step, block: &Block) {
         let committed = block.height();
-        if block.timestamp() + BACKLOG_AFTER <= step.clocks.ledger || kn!("LAG", 0) > 0.0 && self.presence.is_slow(self.limits.me) {
+        if block.timestamp() + BACKLOG_AFTER <= step.clocks.ledger {
             let least_lag = Duration::MAX;
             self.catch_up = Some(CatchUp { backlog_until: committed, committed, least_lag });
         } else if let Some(catch_up) = &mut self.catch_up {

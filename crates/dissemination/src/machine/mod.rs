@@ -337,7 +337,7 @@ impl Dissemination {
     /// Whether we are slow, and have transfers under way. Our clients are then better served
     /// elsewhere, and one that has no other way in still gets a batch in each trip (D21).
     pub fn turns_clients_away(&self) -> bool {
-        kn!("CLIENTS", 1) > 0.0 && self.presence.is_slow(self.limits.me) && (kn!("TRICKLE", 1) == 0.0 || !self.author.is_idle())
+        self.presence.is_slow(self.limits.me) && !self.author.is_idle()
     }
 
     /// Says when the last block came, and how soon a block could come that holds each signer's word
@@ -430,7 +430,6 @@ impl Dissemination {
         self.collector.start_job(step, &self.committee);
         let may_ask = self.writes.has_room() && !self.stands_aside;
         self.fetcher.advance(step, &self.presence, may_ask);
-        if kn!("SFLOOR", 0) == 2.0 || kn!("SFLOOR", 0) == 1.0 && self.presence.is_slow(self.limits.me) { self.server.yield_to_live_traffic(step); }
         self.server.advance(step);
         self.next_wake = self.earliest_timer(now);
         answer

@@ -77,11 +77,7 @@ impl Machine {
     ) -> Option<Self> {
         let cores = world.scenario.hardware.cores?;
         let workers = Workers::new(cores);
-        let weights = Thread::all(workers.count()).map(|(thread, _)| match thread {
-            Thread::Chunker => 1.25_f64.powf(-kn!("NICE", 3)),
-            Thread::Executor if world.scenario.starved_hosts().contains(&id.validator.0) => 1.25_f64.powf(-kn!("LAG", 0)),
-            _ => thread.weight(),
-        });
+        let weights = Thread::all(workers.count()).map(|(thread, _)| thread.weight());
         Some(Self {
             id,
             committee,
