@@ -90,14 +90,13 @@ impl Presence {
         all.filter(|&(_, time)| of_quorum.since(time) > self.margin).map(|(peer, _)| peer).collect()
     }
 
-    /// How many validators share the work. The slow do not, and the silent count as dead until they are heard again.
+    /// How many validators share the work. The silent count as dead until they are heard again.
     /// With fewer than a quorum there would be no work to share.
     pub fn live_validators(&mut self, now: Uptime) -> usize {
         if self.recount_at <= now {
             self.recount_at = now + RECOUNT_INTERVAL;
             self.silent().iter().for_each(|peer| self.forget(peer));
-            let members = (0..self.live_until.len() as u16).map(ValidatorIndex);
-            let live = 1 + members.filter(|&it| self.is_live(now, it) && !self.is_slow(it)).count();
+            let live = 1 + self.live_until.iter().filter(|&&until| now < until).count();
             self.live_validators = live.max(self.quorum);
         }
         self.live_validators

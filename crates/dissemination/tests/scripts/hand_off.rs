@@ -101,7 +101,7 @@ fn d21_the_others_share_a_slow_members_part_of_the_window() {
         }
         last_window_granted(&cluster)
     });
-    assert!((7 * whole_window).abs_diff(5 * shared_window) < 7);
+    assert!((7 * whole_window).abs_diff(5 * shared_window) < 7, "{whole_window}, {shared_window}");
 }
 
 #[test]
