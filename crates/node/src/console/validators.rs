@@ -72,8 +72,7 @@ pub(super) fn rows<'a>(
         };
         let standing = standings.get(index.as_usize());
         let votes_in_time = standing.and_then(|it| it.votes_in_time);
-        let is_slow = votes_in_time.is_some_and(|it| it < NodeStatus::SLOW_BELOW)
-            || status.dissemination.slow_members.contains(index);
+        let is_slow = votes_in_time.is_some_and(|it| it < NodeStatus::SLOW_BELOW);
         let used = status.dissemination.windows.get(usize::from(index.0));
         let quota = used.map_or(0.0, |used| {
             let bytes = used.bytes as f64 / current.parameters.author_window_bytes as f64;

@@ -236,6 +236,8 @@ fn a_member_that_does_not_vote_is_shown_as_slow_by_its_peers_and_each_release_is
     wait_until("the console says so", || {
         let overview = testnet.admin(0, "/console/overview").1;
         let overview: serde_json::Value = serde_json::from_str(&overview).unwrap();
-        overview["validators"][3]["health"] == "slow"
+        // It is slow at first, and lagging once its last vote is 3 s old.
+        let row = &overview["validators"][3];
+        row["health"] != "healthy" && row["votes_in_time"].as_u64().is_some_and(|it| it < 50)
     });
 }

@@ -79,7 +79,7 @@ function complaint({ lies, has_run_twice, health, lag_blocks, votes_in_time }) {
   }
   if (has_run_twice) return ["two processes have used its key"];
   if (health === "unreachable") return ["cannot be reached"];
-  if (health === "slow") return [votes_in_time == null ? "is slow" : `is slow; ${votes_in_time}% of its votes in time`];
+  if (health === "slow") return [`votes in time for ${votes_in_time}% of the blocks`];
   return [lag_blocks ? `is ${format.plural(lag_blocks, "block")} behind` : "is not keeping up"];
 }
 
