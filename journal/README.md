@@ -44,6 +44,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [What chunks, early archiving and the signer cost together](cost-of-losing-nothing.md)
 - [Trying what an operator is given](running-it-for-real.md)
 - [Showing operators a slow member](seeing-a-slow-member.md)
+- [Spreading the work of a cut](spreading-a-cut.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
 
 ## Dissemination
@@ -57,6 +58,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Fewer rules in dissemination](fewer-dissemination-rules.md)
 - [A bare quorum: forgers, slow hosts and the window](bare-quorum.md)
 - [Those who catch up, help](a-third-returns.md)
+- [A slow member steps back](stepping-back.md)
 
 ## Ordering
 
