@@ -98,7 +98,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Intervals in genesis, and letting the quorum set the clock](intervals-in-genesis.md)
 - [One machine again, without the pace and pooling](one-machine-again.md)
 - [One scheduler: payments before reads](one-scheduler.md)
-- [Credit, from the executor back to the client](credit.md)
+- [Credit, from the executor back to the client](credit.md), whose capacity is replaced by the next entry
+- [One controller, which steers by the wait](one-controller.md)
 - [Goodput under overload](goodput.md)
 - [A hundred validators on a machine that is too small](too-small-a-machine.md)
 - [A review of flow control](review-of-flow-control.md)

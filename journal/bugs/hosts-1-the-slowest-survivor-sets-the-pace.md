@@ -1,6 +1,6 @@
 # hosts-1: with a third down, the slowest survivor sets the pace
 
-**Still open.**
+**Still open.** It is nearly mended in the simulator, but not on real hosts.
 
 **How it showed.** 5a038357 ran on 100 shared hosts of 4 vCPUs, with an uneven load of 150,000 transfers a second. While 33 were down, the rest carried 106,000, and the p99 climbed to 15 s.
 Three survivors had lost 1.6 to 2.1 cores to other tenants. The median survivor had 1.5 cores idle. Our earlier figure of 1.2 s came from quieter hosts of 8 vCPUs.
@@ -8,7 +8,10 @@ Three survivors had lost 1.6 to 2.1 cores to other tenants. The median survivor 
 **Cause.** A bare quorum needs every survivor, so the smallest grant of credit (D2) limits all authors. The real reports hold no grants, so the rest comes from the simulator.
 A starved host takes its usual short waits for a queue. It measures its capacity one trip too late, so that figure halves and doubles in turn, and the load comes in waves. Its window is also shorter than a batch's trip.
 
-**Fix.** None yet. Two trial changes let 31 simulated validators carry all of the load with a p99 of 1.9 s: steering the window by the measured wait, and relieving a needed slow member of its clients and parcels. Neither was fit to ship.
+**Fix.** A slow member is spared all that a quorum does not need from it (D21), and [one controller](../one-controller.md) steers the window by the measured wait. 31 simulated validators then carry all of the load, with a p99 of 1.4 to 1.7 s, and 100 with 1.8 s.
 
-**Marks.** `the_load_is_carried_in_time_with_a_third_down_and_three_starved_survivors` has 13 validators at 120,000 a second. The test beside it shows that the same hosts carry that load while all are up.
-`starved-third-down-31` is in `scripts/simulator-campaign`. [The baseline](../starved-hosts.md) has the figures, also for a third that is slow, flaps or withholds.
+**What is left.** On 31 real hosts, one run of three stopped for 6 s, and then had a median of 11 s: two survivors were 4 s behind at the crash. No test has that case yet.
+In the simulator, a batch still takes 0.5 s to be ordered and 0.4 s to be committed, because every statement and vote must cross a host whose cores are taken half of the time. That leaves little of 1.5 s for the tail.
+
+**Tests.** `the_load_is_carried_in_time_with_a_third_down_and_three_starved_survivors` has 13 validators at 120,000 a second, and has lost its mark.
+`starved-third-down-31` in `scripts/simulator-campaign` keeps one, for the seeds that miss 1.5 s, and only up to 3 s. [The baseline](../starved-hosts.md) has the figures from before.

@@ -8,3 +8,6 @@
 Before that, in three seeds, the longest gaps were 2.5 to 3.3 s with a quarter of a core, 13 to 50 s with a tenth, and 41 to 82 s with a twentieth. So starvation alone can do it, as in [campaign-4](campaign-4-older-failures.md). That does not prove that it did.
 
 **On real processes** the seed of the first gap passed later, and eight restarts like the second took at most 2.3 s without overload. Eight more, of five among seven on four busy cores, took at most 1.6 s.
+
+**The simulated case is mended,** and its test has lost its mark. A trace showed where those hosts' CPU went: a third to the client beside the validator, and over a third to carrying and refusing its repeats.
+The SDK now sends far fewer of those, and [blocks follow the quorum's delay](../one-controller.md). The four real gaps are still untraced, so the README lists them as not reproduced.

@@ -32,3 +32,6 @@ It missed only "a true capacity": its goodput was 126% of what it had measured. 
 
 **Mark.** `overload` with 16 in `scripts/fault-campaign`, for that verdict and about those figures. It does not apply on 2.1 cores or fewer, where campaign-4's mark stands as it was.
 It stays until the run has held several times on an idle machine.
+
+**Since [one controller](../one-controller.md),** blocks follow the quorum's delay, and not the leader's own. Two runs of the burst then acked 41 and 64% more than the older code in turn, and answered every transfer. A third collapsed while the machine's host withheld CPU.
+One run of `scripts/overload` missed only "a true capacity", so the mark stays.

@@ -70,3 +70,7 @@ On a third of a core, with the same intervals, some took over 25 s in 10 seeds. 
 Seeds 12, 13 and 20 of the first 40 have one, of 12 to 20 s. Without the faults, their longest gap is under 7 s.
 A second review found that the new mark saw no gap if receipts never came again, which the old one did. That now breaks the test.
 A third reader found that the added assertion only makes the mark stricter: its message does not hold the mark's reason.
+
+**With [one controller](../one-controller.md)** the small case still fails. In a trace of the older code, the client beside each validator took a third of its host, and the tunnel and the kernel a quarter.
+The validators then carried 1,600 to 2,300 of the 4,000 that were offered, so the waits were those of a backlog in the SDK. Inside a validator a transfer took 3.4 to 4.1 s. We did not run `starved-liars-100` again.
+A fresh seed of the small case carried 3,776 in place of 1,920, and held, with a p99 of 6.8 s. We have not traced the seeds that still fail.

@@ -133,10 +133,12 @@ fn d2_a_wait_for_batches_that_are_withheld_and_the_catch_up_after_it_say_nothing
     offer(&mut cluster, &[0, 1, 2], 50);
     cluster.run(ms(5_000));
     assert!(cluster.nodes[3].log.is_empty() && !is_waiting(&cluster, 3));
+    assert!(window(&cluster, 3) >= first);
     cluster.heal();
     cluster.run(ms(5_000));
     assert_eq!(cluster.nodes[3].log.len(), 15_000);
-    assert!(window(&cluster, 3) <= first * 4 / 3, "shared among a quorum at least");
+    let shared_by_all_or_a_quorum = first..=first * 4 / 3;
+    assert!(shared_by_all_or_a_quorum.contains(&window(&cluster, 3)));
 }
 
 /// Or f liars and one honest clock that is slow would have all work queue everywhere, for good.
