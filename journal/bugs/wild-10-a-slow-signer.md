@@ -12,3 +12,4 @@ The first 50 ms now do not count. An interval without any pledge keeps the last 
 **Tests.** `l3_a_leader_whose_signer_is_far_away_passes_the_lead_on` and `l3_signers_that_are_all_far_away_or_jitter_do_not_move_the_lead`.
 
 **What is left.** Across the world, a leader whose signer is 500 ms away is too late for a bundle. If there are bundles, L4 deposes it after 1.3 s, before it can pass the lead on. With 400 ms it passes it on.
+`l3_it_does_so_without_an_election_under_a_full_load_of_bundles` keeps the first limit of no failed round, and is marked.

@@ -31,6 +31,18 @@ fn median_wait(network: &mut Network, authors: &[u16], duration: Duration) -> Du
     waits[waits.len() / 2]
 }
 
+#[test]
+fn l3_it_does_so_without_an_election_under_a_full_load_of_bundles() {
+    let mut network = settled(16);
+    let (slow, failed_rounds) = (network.leader(), network.failed_rounds());
+    network.node_mut(slow).signer_distance = ms(500);
+    network.load(&network.everyone(), ms(5_000));
+    assert_ne!(network.leader(), slow, "it still leads");
+    expect_failure("wild-10", "it was deposed", || {
+        assert_eq!(network.failed_rounds(), failed_rounds, "it was deposed");
+    });
+}
+
 /// Across the world, such a leader is too late for a bundle. If there are any, L4 deposes it first.
 #[test]
 fn l3_a_leader_whose_signer_is_far_away_passes_the_lead_on() {
