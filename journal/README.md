@@ -38,6 +38,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Should a vote stand for a share?](the-vote-as-the-share.md)
 - [What the fixes for the outside review cost together](cost-of-the-fixes.md)
 - [Version 3 on 100 hosts: four times slower, and then level](version-3-on-hosts.md)
+- [A third down, on real hosts: a survivor that is behind stops everyone](a-third-down-on-hosts.md)
 - [The ceiling on hosts: half of each was the tunnel's](ceiling-on-hosts.md)
 - [The last campaigns: what many seeds found, and version 5 on hosts](the-last-campaigns.md)
 - [One machine: a billion accounts hold, a hundred validators do not](a-billion-on-one-machine.md)
