@@ -206,7 +206,7 @@ impl Election {
     ) -> Option<Verified<Proposal>> {
         let Proposal { block, sync_info, .. } = &**self.favourite.as_ref()?;
         let parent = sync_info.certified_vote(&view.committee).block;
-        let is_valid = *block.body() == BlockBody::default()
+        let is_valid = (*block.body() == BlockBody::default() && !blocks.may_meet_undone)
             || match blocks.follow(parent, view) {
                 Ok(()) => blocks.chain().admits(block),
                 Err(Gap::Missing(_)) => return None,

@@ -39,8 +39,18 @@ pub fn after_a_loss(testnet: Testnet, lost_blocks: usize) -> (Testnet, Transfer)
 }
 
 pub fn after_a_loss_of(
+    testnet: Testnet,
+    lost_handovers: u32,
+    lost_blocks: usize,
+) -> (Testnet, Transfer) {
+    after_a_loss_with(testnet, lost_handovers, 0, lost_blocks)
+}
+
+/// Each restart takes the lost branch some rounds further.
+fn after_a_loss_with(
     mut testnet: Testnet,
     lost_handovers: u32,
+    lost_restarts: usize,
     lost_blocks: usize,
 ) -> (Testnet, Transfer) {
     let homes = OTHERS.map(|index| testnet.configs[index].data.parent().unwrap().to_owned());
@@ -62,6 +72,11 @@ pub fn after_a_loss_of(
         (0..4).for_each(|index| testnet.stop(index));
         next
     });
+    for _ in 0..lost_restarts {
+        testnet.start_the_rest();
+        pay(&testnet, 0);
+        (0..4).for_each(|index| testnet.stop(index));
+    }
     testnet.start_the_rest();
     let last = Vec::from_iter((0..lost_blocks).map(|_| pay(&testnet, 0))).pop().unwrap();
     // A stop may drop the newest block's signatures, which only peers could give again.
@@ -528,8 +543,18 @@ fn h12_a_current_folder_starts_once_the_signers_damaged_record_is_deleted() {
 /// Before version 6 no handover follows the loss, and nothing on that machine tells of it.
 #[test]
 fn h11_a_member_that_never_accepted_the_loss_gives_no_void_receipt_from_an_undone_archive() {
+    undone_archive_gives_no_void_receipt(0);
+}
+
+/// Its certificates then outrank those of the true branch, so it can stand in an election.
+#[test]
+fn s11_nor_if_the_undone_branch_has_come_to_a_later_round() {
+    undone_archive_gives_no_void_receipt(3);
+}
+
+fn undone_archive_gives_no_void_receipt(lost_restarts: usize) {
     for new_blocks in [1, 150] {
-        let (mut testnet, void) = after_a_loss(of_version_5(), 30);
+        let (mut testnet, void) = after_a_loss_with(of_version_5(), 0, lost_restarts, 30);
         let home = testnet.configs[0].data.parent().unwrap().to_owned();
         fs::create_dir(home.with_extension("lost")).unwrap();
         fs::rename(home.join("archive"), home.with_extension("lost").join("archive")).unwrap();

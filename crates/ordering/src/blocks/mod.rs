@@ -39,6 +39,8 @@ pub(crate) struct BlockStore {
     /// and still takes votes. So the blocks up to here may be in nobody's log, where catch-up looks,
     /// and only in the voting logs, each of which has gaps.
     restored_up_to: Height,
+    /// After an accepted loss, a certificate of this epoch may be for an undone block (S11).
+    pub may_meet_undone: bool,
 }
 
 impl BlockStore {
@@ -52,6 +54,7 @@ impl BlockStore {
             fetcher: BlockFetcher::new(&view.committee, view.me),
             proofs: proofs.map(|proof| (proof.statement.0.height, proof.clone())).collect(),
             restored_up_to: heights.max().unwrap_or_default(),
+            may_meet_undone: !restored.roll_call.is_empty(),
             ask_for_help_at: None,
             rejoined_at: None,
         };

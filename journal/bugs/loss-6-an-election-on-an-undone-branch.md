@@ -1,0 +1,17 @@
+# loss-6: members elected a leader on an undone branch
+
+**Found by** a test that failed once on a crowded machine, and then in 6 of 34 runs on a quarter of a core.
+
+**How it showed.** After an accepted loss in version 5, a member came back with an archive that held the undone blocks. Nobody had left it out. It said `ready`, and gave void receipts.
+
+**Cause.** Under load, the lost branch had been through more elections than the true one, so its certificate outranked theirs. The member stood as a candidate with an empty block on top of it.
+Voters check a candidate's ancestors only if it has a body, since a higher certificate always extends every commit. After a loss that is not so.
+The others voted for it, although they were 150 blocks further on. That fresh commit was the member's witness (H11).
+
+From version 6 the loss ends its epoch within seconds, so the member would have to return in that time.
+
+**Fix.** A member that has accepted a loss in this epoch checks an empty candidate's ancestors too (S11). Other members vote as before, so no other election waits for a block.
+
+**Wrong guesses.** We first suspected a commit from the member's own disk, and then the rule that takes a commit for new by its date. A print showed a block that was made after the start.
+
+**Test.** `s11_nor_if_the_undone_branch_has_come_to_a_later_round` restarts the lost branch three times. It failed in 4 of 4 runs before.
