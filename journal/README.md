@@ -228,6 +228,10 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Checking a run that is too large to move](checking-from-outside.md)
 - [Trying to break the fixes for time, lone members, recoveries and old versions](breaking-the-roots.md)
 - [Slow log writes did not bring the collapse back](slow-log-writes.md)
+- [Review of the doubles, the checksums and the changed fault tests](review-of-flow-and-handovers.md)
+- [A review of the checks that became weaker](review-of-the-weakened-checks.md)
+- [Fuzzing the parsers that are new since 0ee91255](fuzzing-the-newer-parsers.md)
+- [The checks at fd6ed611](checks-at-fd6ed611.md)
 
 ## Bugs
 

@@ -1,4 +1,4 @@
-# loss-6: members elected a leader on an undone branch
+# elected-1: members elected a leader on an undone branch
 
 **Found by** a test that failed once on a crowded machine, and then in 6 of 34 runs on a quarter of a core.
 
