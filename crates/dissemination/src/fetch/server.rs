@@ -58,6 +58,8 @@ pub(crate) struct Server {
     yields_until: Uptime,
     /// When each guest last asked.
     guests: BTreeMap<ValidatorIndex, Uptime>,
+    /// When each member last asked for a backlog.
+    laggards: BTreeMap<ValidatorIndex, Uptime>,
     reads: BTreeMap<ValidatorIndex, Vec<Read>>,
 }
 
@@ -71,6 +73,7 @@ impl Server {
             liars_budget: RateLimiter::new(limits.rate_bytes_per_s, BURST),
             yields_until: Uptime(0),
             guests: BTreeMap::new(),
+            laggards: BTreeMap::new(),
             reads: BTreeMap::new(),
         }
     }
@@ -97,6 +100,9 @@ impl Server {
         });
         self.fresh.push(step, peer, &fresh);
         self.backlog.push(step, peer, &backlog);
+        if !backlog.is_empty() && peer.as_usize() < step.limits.size {
+            self.laggards.insert(peer, step.now);
+        }
         !backlog.is_empty()
     }
 
@@ -158,6 +164,7 @@ impl Server {
             let Request { peer, digests, cost_bytes, asked_at } =
                 queue.pop(has_room(&self.reads)).expect("nothing is due unless a request waits");
             if step.now.since(asked_at) < STALE_AFTER {
+                let cost_bytes = if self.are_most_behind(step) { 0 } else { cost_bytes };
                 let cost_to_budget_bytes = self.cost_to_budget(step, cost_bytes);
                 let cost_to_floor_bytes = if is_owed {
                     self.cost_to_floor(step, cost_bytes, cost_to_budget_bytes)
@@ -176,6 +183,12 @@ impl Server {
                 step.out.push(Action::Serve { peer, digests });
             }
         }
+    }
+
+    /// No receipt comes until they have caught up, so there is no live traffic to spare.
+    fn are_most_behind(&mut self, step: &Step) -> bool {
+        self.laggards.retain(|_, asked_at| step.now < *asked_at + super::BACKLOG_AFTER);
+        2 * self.laggards.len() > step.limits.size
     }
 
     /// Each guest needs all of the log (H6). So for each, the budget holds at least the rate cap
