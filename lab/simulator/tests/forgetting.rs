@@ -107,6 +107,24 @@ fn p6_holds_when_five_of_seven_return_with_disks_that_are_26_s_old() {
     let faults =
         "[[fault]]\nkind = 'rollback'\nwho = [0, 1, 2, 3, 4]\nat_s = 30\nfor_s = 1\nage_s = 26";
     let gap_s = gap_s(Scenario::at_target(7, 0, 128), (40_000.0, 35.0), faults);
+    assert!(gap_s < 10, "no receipt for {gap_s} s");
+}
+
+/// The two that are left are too few to vouch for a checkpoint, but a seal names it.
+#[test]
+fn p6_holds_when_they_are_96_s_old() {
+    let faults =
+        "[[fault]]\nkind = 'rollback'\nwho = [0, 1, 2, 3, 4]\nat_s = 100\nfor_s = 1\nage_s = 96";
+    let gap_s = gap_s(Scenario::at_target(7, 0, 128), (40_000.0, 105.0), faults);
+    assert!(gap_s < 10, "no receipt for {gap_s} s");
+}
+
+/// That is just too new for a join, so each must fetch and execute 4 GB.
+#[test]
+fn p6_holds_when_they_are_52_s_old_at_the_full_load() {
+    let faults =
+        "[[fault]]\nkind = 'rollback'\nwho = [0, 1, 2, 3, 4]\nat_s = 55\nfor_s = 1\nage_s = 52";
+    let gap_s = gap_s(Scenario::at_target(7, 0, 128), (150_000.0, 60.0), faults);
     assert!(gap_s < 20, "worse than known-22: {gap_s} s");
     expect_failure("known-22", "no receipt", || assert!(gap_s < 10, "no receipt for {gap_s} s"));
 }

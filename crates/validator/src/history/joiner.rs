@@ -53,7 +53,7 @@ pub(crate) struct Joiner {
     supplied_at: Option<Uptime>,
     /// The least lag since a join, and when it was reached. It outlasts a handover.
     pub least_lag: Option<(Duration, Uptime)>,
-    /// Below this height there is no way but to join, even if only one peer has history.
+    /// Below this height there is no way but to join, however small the lead.
     pub early_end: Height,
     /// The checkpoint that a quorum's seal names. That is as good as the word of f+1 peers.
     pub sealed: Option<Digest>,
@@ -141,7 +141,7 @@ impl Joiner {
         let stands_still = self.polled_at == self.executed.height && lag >= STALL;
         if !self.is_caught_up && self.least_lag.is_none() && (is_far_behind || stands_still) {
             self.polled.extend(peers.resolve(self.me, self.committee.size()));
-            if self.must_join() && self.sealed.is_none() {
+            if self.sealed.is_none() && (self.must_join() || is_far_behind) {
                 let any_cut = CutNumber(0)..=CutNumber(0);
                 actions.push(Action::send(peers.clone(), SealMessage::Request(any_cut)));
             }
@@ -215,7 +215,8 @@ impl Joiner {
         }
         vouchers.into_iter().filter_map(|(offer, peers)| {
             let is_ahead = offer.height > self.executed.height;
-            let is_sealed = self.must_join() && self.sealed == Some(offer.manifest);
+            let is_sealed =
+                (self.must_join() || self.leads(&offer)) && self.sealed == Some(offer.manifest);
             (is_ahead && (is_sealed || peers.len() >= self.committee.one_honest())).then_some(offer)
         })
     }

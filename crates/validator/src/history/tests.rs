@@ -93,6 +93,7 @@ impl Script {
                     }
                 }
             }
+            Action::Send { message: Message::Seal(_), .. } => {}
             Action::Write(Write::Join(description)) => self.written.push(description),
             other => panic!("unexpected {other:?}"),
         }
@@ -170,6 +171,17 @@ fn f_vouchers_are_not_enough_however_often_they_say_it() {
     let network = TestNetwork::new(4);
     let script = Script::new(&network, [honest(&network), silent(), silent()]).run_for(30);
     assert_eq!(script.written, []);
+}
+
+#[test]
+fn e14_one_voucher_is_enough_for_the_checkpoint_that_a_seal_names() {
+    let network = TestNetwork::new(4);
+    let mut script = Script::new(&network, [honest(&network), silent(), silent()]);
+    script.joiner.sealed = Some(Digest::default());
+    script = script.run_for(10);
+    assert_eq!(script.written, []);
+    script.joiner.sealed = Some(description(&network).manifest.offer().manifest);
+    script.run_for(4).assert_joined(&network);
 }
 
 #[test]
