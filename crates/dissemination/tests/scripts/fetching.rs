@@ -379,7 +379,7 @@ fn d14_a_backlog_gets_only_its_floor_while_our_own_batches_are_late() {
 
 #[test]
 fn d14_a_backlog_has_no_budget_while_most_members_ask_for_one() {
-    for (askers, is_limited) in [(2..4, true), (1..4, false)] {
+    for (askers, is_limited) in [(1..51, true), (1..52, false)] {
         let Serving { mut cluster, old, .. } = Serving::new();
         for peer in askers.cycle().take(120) {
             cluster.deliver(peer, 0, Message::Fetch(vec![*old.header()]));
