@@ -227,11 +227,22 @@ impl Peers {
         delays.get(self.quorum - 1).copied().flatten().max(self.own_delay).unwrap_or_default()
     }
 
-    /// L12: the members that take far longer than most to vouch, or have lately done so.
+    /// L12: the members that take far longer than most to vouch, or have lately done so. And those
+    /// that come or go.
     pub fn slow_members(&self, me: ValidatorIndex, now: Uptime) -> SignerSet {
         let limit = self.slow_above(now);
         let averages = self.average_delays(now).chain(self.own_average.0.map(|own| (me, own)));
-        averages.filter(|&(_, average)| average > limit).map(|(member, _)| member).collect()
+        let slow = averages.filter(|&(_, average)| average > limit).map(|(member, _)| member);
+        slow.chain(self.coming_or_going(now)).collect()
+    }
+
+    /// One that is about to stop makes no claim, and the claim of one that catches up holds its lag.
+    /// If more than f seem so, as in a new epoch, there is nobody better.
+    fn coming_or_going(&self, now: Uptime) -> Vec<ValidatorIndex> {
+        let is_unfit = |it: &Peer| it.claim.is_none_or(|claim| claim > self.interval);
+        let everyone = (0..).map(ValidatorIndex).take(self.peers.len());
+        let unfit = Vec::from_iter(everyone.filter(|&it| self.live(it, now).is_some_and(is_unfit)));
+        if unfit.len() < self.one_honest { unfit } else { Vec::new() }
     }
 
     fn slow_above(&self, now: Uptime) -> Duration {

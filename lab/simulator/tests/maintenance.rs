@@ -63,3 +63,18 @@ fn s13_a_handover_needs_no_election_and_gives_up_no_round() {
         assert!(run.chain[first..].iter().all(|it| it.header().draw as u32 == 0), "{kind}");
     }
 }
+
+/// A checker that vanishes makes every author name more of them for a batch lifetime (D8).
+#[test]
+fn l12_restarts_add_hardly_any_checks_of_signatures() {
+    let checks = |faults: &str| {
+        let mut scenario = Scenario::calm(7, 0);
+        (scenario.workload.rate_per_s, scenario.workload.seconds) = (100.0, 45.0);
+        let faults = FaultPlan::parse_for(faults, 7).unwrap();
+        sound(&scenario.with_faults_as_they_fall(faults)).signature_work["transfers_checked"]
+    };
+    let waves =
+        "[[fault]]\nat_s = 4\nfor_s = 3\nkind = 'restart'\nwho = 'all'\nwaves = 7\nevery_s = 6";
+    let (calm, restarting) = (checks(""), checks(waves));
+    assert!(restarting < calm * 6 / 5, "{restarting} checks, and {calm} without restarts");
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewater_ordering::Message;
+use tidewater_protocol::Uptime;
 
 use crate::network::{Network, ms};
 
@@ -134,4 +135,24 @@ fn l12_false_delays_and_late_pushes_neither_hide_a_slow_member_nor_frame_a_quick
         });
         assert_eq!(slow_members(&mut network), slow);
     }
+}
+
+#[test]
+fn l12_members_that_stop_or_catch_up_are_spared_unless_they_are_more_than_f() {
+    let mut network = Network::local(7);
+    let run = |network: &mut Network, leaving: &[u16], lagging: u16| {
+        for _ in 0..40 {
+            for index in network.everyone() {
+                let now = Uptime(network.now.0);
+                let machine = network.node_mut(index).machine.as_mut().unwrap();
+                machine.set_leaving(now, leaving.contains(&index));
+                machine.set_execution_lag(ms(if index == lagging { 2_000 } else { 0 }));
+            }
+            network.run(ms(100));
+        }
+        Vec::from_iter(network.machine(0).slow_members().iter().map(|it| it.0))
+    };
+    assert_eq!(run(&mut network, &[5], 6), [5, 6]);
+    assert_eq!(run(&mut network, &[4, 5], 6), [0; 0]);
+    assert_eq!(run(&mut network, &[], 4), [4]);
 }
