@@ -44,6 +44,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [What chunks, early archiving and the signer cost together](cost-of-losing-nothing.md)
 - [Trying what an operator is given](running-it-for-real.md)
 - [Showing operators a slow member](seeing-a-slow-member.md)
+- [Restarts under load: the stop costs more than the return](restarts-under-load.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
 
 ## Dissemination
