@@ -141,7 +141,9 @@ impl Joiner {
         let stands_still = self.polled_at == self.executed.height && lag >= STALL;
         if !self.is_caught_up && self.least_lag.is_none() && (is_far_behind || stands_still) {
             self.polled.extend(peers.resolve(self.me, self.committee.size()));
-            if self.sealed.is_none() && (self.must_join() || is_far_behind) {
+            let lacks_vouchers = self.offers.values().flatten().any(|it| self.leads(it))
+                && self.vouched().next().is_none();
+            if self.sealed.is_none() && (self.must_join() || lacks_vouchers) {
                 let any_cut = CutNumber(0)..=CutNumber(0);
                 actions.push(Action::send(peers.clone(), SealMessage::Request(any_cut)));
             }
