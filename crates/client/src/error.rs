@@ -61,8 +61,9 @@ pub enum SubmitError {
     /// Otherwise, as with a currency that an amendment may add, [resolve](crate::Client::resolve) the
     /// id before signing anew.
     ///
-    /// The reason is `Busy` if it has found no room for 15 s while others have (F16). Send the same
-    /// transfer again, and fewer at once.
+    /// The reason is `Busy` if it has found no room for 15 s while others have, or within a second
+    /// in a lasting overload (F16). It may still be paid. Send the same transfer again, and fewer
+    /// at once.
     #[error("refused: {0}")]
     Refused(Refusal),
     /// It may have taken effect. Do not sign anew: resolve this id first.

@@ -12,6 +12,7 @@ from conftest import Localnet, signed
 from test_one_liar import Reply, server, truth
 
 from tidewater import Client, Endpoint, Receipt, Refused, Transfer, _pressure, _window
+from tidewater._overload import Overload
 from tidewater._pace import Race
 from tidewater._pressure import Pressure
 from tidewater._submission import Submission
@@ -90,6 +91,45 @@ def test_f16_a_transfer_that_is_passed_over_ends_as_busy_in_time_to_send_it_agai
         )
         has_room.set()
         assert client.submit(excess).applied
+
+
+def test_f16_in_a_lasting_overload_the_excess_does_not_wait(localnet: Localnet) -> None:
+    signer, excess = localnet.client(), list[Transfer]()
+
+    def answer(path: str, body: bytes) -> Reply:
+        if any(it.data.hex().encode() in body for it in list(excess)):
+            return 503, [json.dumps({"message": "busy", "retry_after_ms": 1}).encode()]
+        return truth(localnet.genesis.urls[0], path, body)
+
+    patient = mock.patch.object(_pressure, "_PATIENCE_S", 1000)
+    with patient, server(answer) as url, ThreadPoolExecutor(2000) as threads:
+        only = [Endpoint(localnet.genesis.members[0], url)]
+        client, calls = Client(localnet.genesis, only, only_listed=True), []
+        while not any(it.done() and it.exception() for it in calls):
+            made = [signed(signer, localnet.alice, localnet.bob, 1) for _ in range(3)]
+            excess += made[1:]
+            calls += [threads.submit(client.submit, it) for it in made]
+            time.sleep(0.2)
+        refused = next(it.exception() for it in calls if it.done() and it.exception())
+        last = excess[-1]
+        excess.clear()
+    assert isinstance(refused, Refused) and refused.reason == "busy"
+    assert signer.submit(last).applied
+
+
+def test_f16_neither_one_burst_nor_a_spell_of_low_capacity_is_an_overload() -> None:
+    def ends_overloaded(seconds: list[tuple[int, int, bool]]) -> bool:
+        overload = Overload(0)
+        for now, (handed_in, receipts, is_crowded) in enumerate([(100, 100, False), *seconds], 1):
+            overload.handed_in, overload.receipts = handed_in, receipts
+            overload.end_second(now, is_crowded)
+        return overload.is_on
+
+    assert ends_overloaded([(200, 100, True)] * 3)
+    assert not ends_overloaded([(5000, 100, True)] * 2 + [(100, 100, True)])
+    assert not ends_overloaded([(100, 0, True)] * 30 + [(100, 10, True)] * 10)
+    assert ends_overloaded([(100, 10, True)] * 20)
+    assert not ends_overloaded([(200, 100, True)] * 60 + [(100, 100, True)] * 4)
 
 
 def test_a_transfer_is_sent_no_more_once_enough_call_it_too_late(localnet: Localnet) -> None:

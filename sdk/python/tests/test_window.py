@@ -18,7 +18,7 @@ TRANSFER = Order(
 def test_a_long_iterable_is_taken_only_as_fast_as_it_is_sent() -> None:
     sent: list[Transfer] = []
 
-    def send(group: list[Transfer], may_end_busy: bool) -> list[Transfer]:
+    def send(group: list[Transfer]) -> list[Transfer]:
         sent.extend(group)
         return group
 
@@ -33,7 +33,7 @@ def test_a_long_iterable_is_taken_only_as_fast_as_it_is_sent() -> None:
 def test_a_transfer_does_not_wait_for_the_next_and_an_error_keeps_its_result() -> None:
     is_sent = threading.Event()
 
-    def send(group: list[Transfer], may_end_busy: bool) -> list[Transfer]:
+    def send(group: list[Transfer]) -> list[Transfer]:
         is_sent.set()
         return group
 

@@ -83,8 +83,10 @@ impl<W> Dispatcher<W> {
         }
         let candidates = self.youngest_behind_late_ones(now);
         if is_round_due && !candidates.is_empty() {
-            // While receipts come, the network is probably only slow.
-            let count = if self.service.is_served(timeout, now) { 1 } else { PROBES };
+            // The last probes have shown nothing, and receipts come: the network is only slow.
+            let is_slow =
+                now - self.probed_at < 2 * timeout && self.service.is_served(timeout, now);
+            let count = if is_slow { 1 } else { PROBES };
             (self.probed_at, self.probes_due) = (now, count.min(candidates.len()));
         }
         for id in candidates {

@@ -6,6 +6,7 @@ import time
 from weakref import WeakKeyDictionary
 
 from ._forks import in_each_process
+from ._overload import Overload
 from .endpoint import Connection
 
 # A validator may lie, so it is left alone for no longer than this.
@@ -21,22 +22,38 @@ class Pressure:
         in_each_process(self, Pressure._make_locks)
         self._busy_until: WeakKeyDictionary[Connection, float] = WeakKeyDictionary()
         self._repeats, self._counted_at = float(_MOST_REPEATS), time.monotonic()
-        # The first and the latest of the receipts that have come without a stall between them.
-        self._served_since = self._served_at = -math.inf
+        # All the time between receipts, with stalls left out.
+        self._served_for_s, self._served_at = 0.0, -math.inf
+        self._overload = Overload(time.monotonic())
 
     def _make_locks(self) -> None:
         self._lock = threading.Lock()
 
+    def hand_in(self, is_alone: bool, one_honest: int) -> tuple[float, float]:
+        """Gives the moment on both clocks. A group comes only when there is room for it (F2)."""
+        with self._lock:
+            now = time.monotonic()
+            if now >= self._overload.began_at + 1:
+                busy = sum(now < until + _STALL_S for until in self._busy_until.values())
+                self._overload.end_second(now, busy >= one_honest)
+            self._overload.handed_in += is_alone
+            return now, self._served_for_s
+
     def note_receipt(self) -> None:
         with self._lock:
             now = time.monotonic()
-            if now - self._served_at > _STALL_S:
-                self._served_since = now
+            if now - self._served_at <= _STALL_S:
+                self._served_for_s += now - self._served_at
             self._served_at = now
+            self._overload.receipts += 1
 
-    def is_out_of_patience(self, handed_in_at: float) -> bool:
+    def is_out_of_patience(self, handed_in: tuple[float, float]) -> bool:
         with self._lock:
-            return self._served_at - max(handed_in_at, self._served_since) >= _PATIENCE_S
+            at, served_for_s = handed_in
+            return min(self._served_at - at, self._served_for_s - served_for_s) >= _PATIENCE_S
+
+    def is_overloaded(self) -> bool:
+        return self._overload.is_on
 
     def stay_away(self, connection: Connection, asked_s: float) -> None:
         with self._lock:

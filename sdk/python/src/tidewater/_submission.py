@@ -52,15 +52,15 @@ class _Call:
 
 
 class Submission:
-    def __init__(
-        self, transfers: Sequence[Transfer], accounts: Accounts, may_end_busy: bool = False
-    ) -> None:
-        self._may_end_busy, self._began_at = may_end_busy, time.monotonic()
+    def __init__(self, transfers: Sequence[Transfer], accounts: Accounts) -> None:
         # The validators whose last answer was to come back later.
         self._full: set[str] = set()
         self._accounts, self._roster = accounts, accounts.roster
         self._open = {transfer.id: transfer for transfer in transfers}
         self._committee = self._roster.epochs.newest
+        self._is_alone = len(transfers) == 1
+        one_honest = min(self._committee.one_honest, len(self._roster.line()))
+        self._handed_in = self._roster.pressure.hand_in(self._is_alone, one_honest)
         # By reason, or liars could add theirs to an honest validator's milder one.
         self._objectors: dict[tuple[bytes, str], set[str]] = defaultdict(set)
         self._enough_objectors = 0
@@ -96,8 +96,12 @@ class Submission:
     def _drop_ended(self) -> None:
         now = self._roster.clock.estimate_s()
         self._open = {id: it for id, it in self._open.items() if deadline_s(id) > now}
-        has_no_room = self._may_end_busy and len(self._full) >= self._enough_objectors
-        if has_no_room and self._roster.pressure.is_out_of_patience(self._began_at):
+        pressure = self._roster.pressure
+        is_passed_over = len(self._full) >= self._enough_objectors
+        is_excess = self._is_alone and len(self._full) == self._call_count
+        if (is_passed_over and pressure.is_out_of_patience(self._handed_in)) or (
+            is_excess and pressure.is_overloaded()
+        ):
             self._results |= {id: Refused(id, "busy") for id in self._open}
             self._open = {}
 

@@ -242,7 +242,7 @@ class Client:
         the same outcome. Raises `Expired`, `Refused` or `UnknownOutcome`. To be safe across
         crashes, use an `Outbox`.
         """
-        return _unwrap(self._submit([transfer], may_end_busy=True)[0])
+        return _unwrap(self._submit([transfer])[0])
 
     def submit_many(self, transfers: Iterable[Transfer]) -> list[Receipt | NoReceipt]:
         """Like `submit` for each, in order, but errors are returned: one harms no other.
@@ -250,7 +250,7 @@ class Client:
         It takes transfers only as fast as they are sent, so a generator that signs them may be of
         any length. If the iterable raises, the error's `results` are those of what it had given.
         """
-        return send_all(transfers, lambda group: self._submit(group, may_end_busy=True))
+        return send_all(transfers, self._submit)
 
     def resolve(self, id: bytes | str) -> Receipt:
         """Waits for a transfer's outcome without sending it. Raises as `submit` does.
@@ -407,14 +407,12 @@ class Client:
             action=action,
         )
 
-    def _submit(
-        self, group: list[Transfer], may_end_busy: bool = False
-    ) -> list[Receipt | NoReceipt]:
+    def _submit(self, group: list[Transfer]) -> list[Receipt | NoReceipt]:
         # Our validators would sign that another network's transfer has expired, even a paid one.
         sent = {it.id: it for it in reversed(group) if it.order.network == self.genesis.network}
         self._sent_ids.note(sent)
         firsts = [it for it in group if sent.get(it.id) is it]
-        results = Submission(firsts, self._accounts, may_end_busy).run()
+        results = Submission(firsts, self._accounts).run()
         # The time runs anew after each outcome, or a slow validator could use it up for the rest.
         since = time.time()
 
@@ -425,7 +423,7 @@ class Client:
             found = results.get(transfer.id)
             # An id leaves out the signature, so this copy may be sound where the one sent was not.
             if isinstance(found, Refused) and transfer.data != sent[transfer.id].data:
-                return self._submit([transfer], may_end_busy)[0]
+                return self._submit([transfer])[0]
             ending = found or self._resolve(transfer.id, since)
             if not found and not isinstance(ending, UnknownOutcome):
                 since = time.time()

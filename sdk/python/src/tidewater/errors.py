@@ -94,8 +94,8 @@ class Refused(NoReceipt):
     once the transfer has expired. After `wrong_network`, first ask the network for which it was
     signed: it may have been paid there.
 
-    The reason is `busy` if it has found no room for 15 s while others have. Send the same transfer
-    again, and fewer at once.
+    The reason is `busy` if it has found no room for 15 s while others have, or at once in a lasting
+    overload. It may still be paid. Send the same transfer again, and fewer at once.
 
     From an `Outbox` it means "not paid so far", also after a rejection that has left the reference
     free. Correct the cause, and use the same reference again.

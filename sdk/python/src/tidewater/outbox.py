@@ -117,7 +117,7 @@ class Outbox:
             firsts = {it.order.reference: it for it in reversed(group)}
             sending = [it for it in group if firsts[it.order.reference] is it]
             signed = sign(sending)
-            results = self._client._submit(signed, may_end_busy=True)
+            results = self._client._submit(signed)
             for request, transfer, result in zip(sending, signed, results, strict=True):
                 request.take(transfer, result)
             for request in group:

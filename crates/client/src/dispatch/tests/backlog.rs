@@ -176,6 +176,19 @@ fn f16_neither_one_burst_nor_a_spell_of_low_capacity_is_an_overload() {
 }
 
 #[test]
+fn f16_a_caller_that_waits_for_room_is_never_refused_however_fast_it_could_be() {
+    for (size, per_10_ms) in [4, 100].into_iter().flat_map(|n| [13, 15, 20, 40].map(|it| (n, it))) {
+        let mut world = crowded(size, 0, 1000);
+        for _ in 0..3000 {
+            world.pour(if world.dispatcher.is_backed_up() { 0 } else { per_10_ms }, 1);
+            world.pour(0, 9);
+        }
+        world.drain();
+        assert!(world.endings.values().all(Result::is_ok), "{per_10_ms} among {size}");
+    }
+}
+
+#[test]
 fn f16_pauses_in_receipts_do_not_start_the_wait_again() {
     let mut world = crowded(4, 0, 100);
     world.lifetime_ms = 60_000;

@@ -252,7 +252,7 @@ public final class Client implements AutoCloseable {
    * To be safe across crashes, use an {@link Outbox}.
    */
   public Receipt submit(Transfer transfer) throws NoReceiptException, InterruptedException {
-    return await(submitAsync(transfer));
+    return await(send(transfer, false));
   }
 
   static Receipt await(CompletableFuture<Receipt> ending)
@@ -269,13 +269,17 @@ public final class Client implements AutoCloseable {
    * way, so sign each just before you give it. The future fails with a {@link NoReceiptException}.
    */
   public CompletableFuture<Receipt> submitAsync(Transfer transfer) throws InterruptedException {
+    return send(transfer, true);
+  }
+
+  CompletableFuture<Receipt> send(Transfer transfer, boolean isBulk) throws InterruptedException {
     // Our validators would sign that it has expired, although its own may have applied it.
     if (!transfer.order().network().equals(genesis().network())) {
       var refused = new NoReceiptException.Refused(transfer.id(), "wrong_network");
       return CompletableFuture.failedFuture(refused);
     }
     epochs().sentIds.note(transfer.id());
-    return pipeline.submit(transfer);
+    return pipeline.submit(transfer, isBulk);
   }
 
   /**

@@ -46,8 +46,8 @@ public abstract sealed class NoReceiptException extends Exception {
    * faults can heal, so {@link Client#resolve} the id before signing anew. After {@code
    * wrong_network}, do that on the network for which it was signed: it may have been paid there.
    *
-   * <p>The reason is {@code busy} if it has found no room for 15 s while others have. Send the same
-   * transfer again, and fewer at once.
+   * <p>The reason is {@code busy} if it has found no room for 15 s while others have, or at once in
+   * a lasting overload. It may still be paid. Send the same transfer again, and fewer at once.
    *
    * <p>An {@link Outbox} also throws it for a rejection that has left the reference free.
    * Correct the cause, and use the same reference again.

@@ -44,6 +44,7 @@ final class Payment {
   private final long calledNanos = System.nanoTime();
   private final ReentrantLock lock = new ReentrantLock();
 
+  volatile boolean isBulk;
   private boolean hasStarted;
   private int signatures;
   /** What the last search has found. If that is nothing, an order is under way. */
@@ -264,7 +265,7 @@ final class Payment {
     if (!signed.id().equals(unsigned.id())) {
       throw new IllegalArgumentException("a signer returned another order than it was given");
     }
-    underWay = client.submitAsync(signed).handle((receipt, error) -> Result.of(signed, receipt, error));
+    underWay = client.send(signed, isBulk).handle((receipt, error) -> Result.of(signed, receipt, error));
   }
 
   private Result resultOf(CompletableFuture<Result> ending) throws InterruptedException {

@@ -8,6 +8,7 @@ final class PaymentGroup {
   private final List<Payment> payments = new CopyOnWriteArrayList<>();
 
   void add(Payment payment) {
+    payment.isBulk = true;
     payments.add(payment);
   }
 

@@ -38,9 +38,9 @@ final class Pipeline {
     roster.threads.execute(this::gather);
   }
 
-  CompletableFuture<Receipt> submit(Transfer transfer) throws InterruptedException {
+  CompletableFuture<Receipt> submit(Transfer transfer, boolean isBulk) throws InterruptedException {
     room.acquire();
-    var item = new Item(transfer, new CompletableFuture<>(), Pressure.clockMs());
+    var item = new Item(transfer, new CompletableFuture<>(), roster.pressure.handIn(isBulk));
     item.ending().whenComplete((receipt, error) -> room.release());
     queue.add(item);
     if (isClosed) {

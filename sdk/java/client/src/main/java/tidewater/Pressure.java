@@ -23,21 +23,38 @@ final class Pressure {
   /** When all the repeats so far will have been earned. */
   private long paidAtMs = clockMs() - MOST_REPEATS * MS_PER_REPEAT;
 
-  /** The latest and the first of the receipts that have come without a stall between them. */
   private long servedAtMs = clockMs() - STALL_MS;
+  /** All the time between receipts, with stalls left out. */
+  private long servedForMs;
 
-  private long servedSinceMs = servedAtMs;
+  private final Overload overload = new Overload(clockMs());
+
+  /** When a transfer was handed in, on both clocks. One of a bulk comes only when there is room (F2). */
+  record Arrival(long atMs, long servedForMs, boolean isBulk) {}
+
+  synchronized Arrival handIn(boolean isBulk) {
+    overload.handedIn += isBulk ? 0 : 1;
+    return new Arrival(clockMs(), servedForMs, isBulk);
+  }
 
   synchronized void noteReceipt() {
     long nowMs = clockMs();
-    if (nowMs - servedAtMs >= STALL_MS) {
-      servedSinceMs = nowMs;
-    }
+    servedForMs += nowMs - servedAtMs < STALL_MS ? nowMs - servedAtMs : 0;
     servedAtMs = nowMs;
+    overload.receipts++;
   }
 
-  synchronized boolean isOutOfPatience(long handedInAtMs) {
-    return servedAtMs - Math.max(handedInAtMs, servedSinceMs) >= PATIENCE_MS;
+  synchronized boolean isOutOfPatience(Arrival arrival) {
+    return Math.min(servedAtMs - arrival.atMs, servedForMs - arrival.servedForMs) >= PATIENCE_MS;
+  }
+
+  synchronized boolean isOverloaded(int oneHonest) {
+    long nowMs = clockMs();
+    if (nowMs >= overload.beganAtMs + 1000) {
+      long busy = busyUntilMs.values().stream().filter(until -> nowMs < until + STALL_MS).count();
+      overload.endSecond(nowMs, busy >= oneHonest);
+    }
+    return overload.isOn();
   }
 
   synchronized void stayAway(Connection connection, long askedMs) {

@@ -42,7 +42,7 @@ final class Submission {
   private static final String REASON = "[a-z0-9_]{1,64}";
 
   /** A transfer, and where its ending goes. */
-  record Item(Transfer transfer, CompletableFuture<Receipt> ending, long handedInAtMs) {}
+  record Item(Transfer transfer, CompletableFuture<Receipt> ending, Pressure.Arrival arrival) {}
 
   /** Anybody may answer at a former URL, so a refusal from there is not the member's (K4). */
   private record Call(
@@ -119,11 +119,11 @@ final class Submission {
 
   private void dropEnded() {
     Instant now = roster.clock.estimate();
-    if (full.size() >= enoughObjectors) {
-      for (Item it : open) {
-        if (isOpen(it, now) && roster.pressure.isOutOfPatience(it.handedInAtMs)) {
-          it.ending.completeExceptionally(new NoReceiptException.Refused(it.transfer.id(), "busy"));
-        }
+    boolean isExcess = roster.pressure.isOverloaded(enoughObjectors) && full.size() == callCount;
+    for (Item it : open) {
+      boolean isPassedOver = full.size() >= enoughObjectors && roster.pressure.isOutOfPatience(it.arrival);
+      if (isOpen(it, now) && (isPassedOver || isExcess && !it.arrival.isBulk())) {
+        it.ending.completeExceptionally(new NoReceiptException.Refused(it.transfer.id(), "busy"));
       }
     }
     open = open.stream().filter(item -> isOpen(item, now) && !tooLate.contains(item)).toList();

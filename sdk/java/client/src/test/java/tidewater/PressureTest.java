@@ -11,7 +11,11 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
@@ -119,6 +123,48 @@ class PressureTest extends NetworkTest {
       }
     }
     assertTrue(client.submit(excess).isApplied());
+  }
+
+  /** The deadlines are too near for the usual patience. */
+  @Test
+  void inALastingOverloadTheExcessDoesNotWait() throws Exception {
+    Endpoint real = network.genesis.endpoints().get(0);
+    Set<String> excess = ConcurrentHashMap.newKeySet();
+    BiConsumer<String, ObjectNode> noRoom =
+        (path, said) -> {
+          for (var answer : said.path("answers")) {
+            if (excess.contains(answer.path("id").asText())) {
+              ((ObjectNode) answer).removeAll().putObject("refusal").put("reason", "busy");
+            }
+          }
+        };
+    var threads = Executors.newCachedThreadPool();
+    var reason = new CompletableFuture<String>();
+    try (var liar = new Liar(real, noRoom)) {
+      var endpoints = List.of(new Endpoint(real.member(), liar.url()));
+      var only = new Options(endpoints, true, List.of(), null, Duration.ofSeconds(30));
+      try (var paying = new Client(Epochs.open(network.genesis, null, null), only)) {
+        for (int count = 0; !reason.isDone(); count++, Thread.sleep(100)) {
+          assertTrue(count < 1000);
+          Order order = aliceToBob(1).order().withDeadline(client.now().plusSeconds(14));
+          Transfer transfer = order.signedBy(alice.signer());
+          if (count % 2 == 1) {
+            excess.add(transfer.id().bytes().toString());
+          }
+          threads.submit(
+              () -> {
+                try {
+                  return paying.submit(transfer);
+                } catch (NoReceiptException.Refused refused) {
+                  return reason.complete(refused.reason());
+                }
+              });
+        }
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+    assertEquals("busy", reason.get());
   }
 
   @Test
