@@ -121,7 +121,6 @@ pub(super) struct Track {
     progress_at: Option<Instant>,
     /// When the youngest such transfer was sent.
     frontier: Option<Instant>,
-    overtaken_at: Option<Instant>,
     /// When an attempt last came back, from anywhere, that was about as old as the oldest here.
     matched_at: Option<Instant>,
 }
@@ -147,7 +146,6 @@ impl Track {
     pub fn judge(&mut self, timing: &Timing, now: Instant) -> Verdict {
         let oldest = self.attempts.front().map(|attempt| attempt.sent_at);
         let Some(sent_at) = oldest.filter(|sent_at| now - *sent_at > timing.timeout) else {
-            self.overtaken_at = None;
             return Verdict::Wait;
         };
         if timing.oldest_returned.is_some_and(|at| at <= sent_at + timing.timeout / 4) {
@@ -157,22 +155,12 @@ impl Track {
         let late_at = sent_at + timing.timeout;
         let trouble_at = stopped_at.map_or(late_at, |at| late_at.max(at + timing.timeout / 2));
         let Some(overtaker) = timing.overtaker(sent_at, trouble_at) else {
-            self.overtaken_at = None;
             return Verdict::Wait;
         };
-        // After a long stall every validator has a backlog, and one of them is
-        // bound to answer first. The longer the stall, the more time the
-        // others get to follow.
-        let overtaken_at = *self.overtaken_at.get_or_insert(now);
-        let grace = overtaken_at.saturating_duration_since(sent_at) / 5;
-        if now - overtaken_at < grace {
-            return Verdict::Wait;
-        }
         // After a stall the youngest transfers may be quick while the rest are still on their way.
         let is_draining = self.matched_at.is_some_and(|at| now - at < timing.timeout / 2);
         let is_silent = self.progress_at.is_none_or(|at| now - at > timing.long_timeout * 3 / 4);
         if now - sent_at > timing.long_timeout && is_silent && !is_draining {
-            self.overtaken_at = None;
             return Verdict::LostUpTo(now);
         }
         match self.frontier.and_then(|at| at.checked_sub(timing.long_timeout)) {
