@@ -47,6 +47,8 @@ pub(crate) struct Limits {
     pub quorum_round_trip: Duration,
     /// How long a quorum takes to vouch for a batch, beyond the time on the wire.
     pub quorum_delay: Duration,
+    /// Whether we are a slow member (D21).
+    pub is_slow: bool,
     /// A batch that is sealed whole block intervals after this waits least for a block.
     pub beat: Option<Timestamp>,
     pub epoch: Epoch,
@@ -82,6 +84,7 @@ impl Limits {
             time_for_a_batch: parameters.time_for_a_batch(),
             quorum_round_trip: Duration::ZERO,
             quorum_delay: Duration::ZERO,
+            is_slow: false,
             beat: None,
             epoch: committee.epoch(),
             me,

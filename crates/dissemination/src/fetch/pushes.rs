@@ -2,7 +2,8 @@
 //! copy (D12).
 //!
 //! Execution waits while we do, and a liar can keep its pushes late permanently. So we wait long
-//! only if more authors are late than could be lying: then it is our own link that is slow.
+//! only if more authors are late than could be lying: then it is our own link that is slow. A slow member
+//! knows that already.
 
 use std::time::Duration;
 
@@ -64,6 +65,9 @@ impl Pushes {
         let (author, limits) = (self.authors[author.as_usize()], &step.limits);
         if author.is_withholding || author.reached >= header.not_before {
             return wanted_at;
+        }
+        if limits.is_slow {
+            return wanted_at + limits.scaled(LONGEST_WAIT_FOR_BACKLOG);
         }
         let expected_at = author.pushed_at + limits.scaled(BACKLOG_GAP);
         let late_at = wanted_at + limits.scaled(BACKLOG_GAP);

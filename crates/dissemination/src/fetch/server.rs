@@ -1,7 +1,7 @@
 //! Answers fetches in equal turns, within a budget that spares live traffic (D14).
 //!
 //! A backlog is guaranteed half of the budget, and gets what fresh batches leave of the rest. While
-//! our own batches are late, it gets a floor and no more.
+//! our own batches are late, it gets a floor and no more. A slow member's whole budget is that floor.
 //!
 //! A request is charged the sizes that it claims, and what was not there is given back after the
 //! read. No peer's requests take room from another's, so a holder never denies a batch for lack of it.
@@ -184,13 +184,18 @@ impl Server {
         self.guests.retain(|_, asked_at| step.now < *asked_at + STALE_AFTER);
         let caps = self.guests.len() as u64 * if step.now < self.yields_until { 1 } else { 2 };
         let usual_bytes_per_s = step.limits.serve_bytes_per_s();
+        // Honest peers ask a slow member last, so it would serve little but liars.
+        if step.limits.is_slow {
+            return cost_bytes * usual_bytes_per_s / step.limits.backlog_floor_bytes_per_s();
+        }
         cost_bytes * usual_bytes_per_s / usual_bytes_per_s.max(caps * step.limits.rate_bytes_per_s)
     }
 
     /// Liars can ask for fresh batches without end, so outside hard times the floor goes further.
     fn cost_to_floor(&self, step: &Step, cost_bytes: u64, cost_to_budget_bytes: u64) -> u64 {
         let limits = &step.limits;
-        if step.now < self.yields_until {
+        // A slow member's floor is all that it has, and must leave half to fresh batches.
+        if step.now < self.yields_until && !limits.is_slow {
             // All floors together carry a full log once, and each guest needs all of it (H6).
             let is_guest = |(peer, count): &(&ValidatorIndex, &usize)| {
                 peer.as_usize() >= limits.size && **count > 0

@@ -19,8 +19,8 @@ const MIN_MARGIN: Duration = Duration::from_millis(80);
 const POOR_LINK_BYTES_PER_S: f64 = 2_000_000.0;
 /// A peer may be this many times as late as the median peer.
 const LATENESS_TOLERANCE: u32 = 3;
-/// How long an answer's lateness counts. It is also the most that a guest waits beyond
-/// `LONGEST_TIMEOUT` because the median peer is late.
+/// How long an answer's lateness counts. It is also the most that a guest or a slow member waits
+/// beyond `LONGEST_TIMEOUT` because the median peer is late.
 const LATENESS_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
@@ -145,7 +145,9 @@ impl Sources {
         let queueing = Duration::from_secs_f64(self.asked_bytes as f64 / POOR_RATE_BYTES_PER_S);
         let longest = step.limits.scaled(LONGEST_TIMEOUT) + queueing;
         // Guests may outnumber the members, and only the usual wait tells a guest by how much.
-        let crowding = if step.limits.is_guest() { self.usual_lateness } else { Duration::ZERO };
+        // A slow member's answers wait in its own queues, and a second request would only add to those.
+        let is_patient = step.limits.is_guest() || step.limits.is_slow;
+        let crowding = if is_patient { self.usual_lateness } else { Duration::ZERO };
         let longest = longest + (crowding * LATENESS_TOLERANCE).min(LATENESS_MEMORY);
         let margin = step.limits.scaled(MIN_MARGIN) + self.usual_lateness * LATENESS_TOLERANCE;
         // Slow machines do not lengthen the way, so only the margin grows with them.

@@ -324,6 +324,7 @@ impl Dissemination {
     /// Names the members that are far slower than most. A quorum may need them at any moment, so they
     /// are spared all else (D21).
     pub fn set_slow_members(&mut self, slow: SignerSet) {
+        self.limits.is_slow = slow.contains(self.limits.me);
         self.presence.slow = slow;
     }
 

@@ -377,6 +377,33 @@ fn d14_a_backlog_gets_only_its_floor_while_our_own_batches_are_late() {
     }
 }
 
+fn make_slow(cluster: &mut Cluster, member: u16) {
+    let slow = SignerSet::from_iter([ValidatorIndex(member)]);
+    cluster.input(member, |machine, _, _| machine.set_slow_members(slow));
+}
+
+#[test]
+fn d14_a_slow_member_serves_one_floor_in_all() {
+    let mut serving = Serving::new();
+    serving.author(ms(200));
+    make_slow(&mut serving.cluster, 0);
+    let [old, fresh] = serving.serve(100, 100);
+    assert!(old > 0 && fresh > 0 && old + fresh < 6, "{old}, {fresh}");
+}
+
+#[test]
+fn d12_a_slow_member_waits_longest_for_a_push() {
+    let mut cluster = Cluster::new(4);
+    certify_among(&mut cluster, 0..3, 1);
+    make_slow(&mut cluster, 3);
+    let block = cluster.propose();
+    cluster.input(3, |machine, now, out| machine.on_proposed(now, &block, out));
+    cluster.wait(ms(1_499));
+    assert_eq!(cluster.sent_of("fetch").count(), 0);
+    cluster.wait(ms(1));
+    assert_eq!(cluster.sent_of("fetch").count(), 1);
+}
+
 #[test]
 fn d14_each_guest_gets_a_floor_of_its_own() {
     let mut serving = Serving::new();
