@@ -213,6 +213,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A simulator that can fail](simulator.md)
 - [A simulator that sees what real hosts see](simulating-hosts.md)
 - [Starved hosts: making the lab show the failure with a third down](starved-hosts.md)
+- [Repeats, and "busy" within a second](busy-within-a-second.md)
+- [What a slow member fetches and serves](a-slow-member-fetches-and-serves.md)
 - [Wide seeds: the simulator was narrower than the fault model](wide-seeds.md)
 - [Finding the checks that no test would miss](mutation-testing.md)
 - [A load generator that leaves the machine to the validators](load-generator.md)

@@ -1,6 +1,9 @@
 # batches-4: slow checkers were taken for dead ones
 
-**Open, and narrowed.** One case, [a storm of refusals](../goodput.md), was mended earlier.
+**Mended.** A pause in receipts now stops the 15 s, and no longer starts them again. In a lasting overload the caller [hears "busy" within a second](../busy-within-a-second.md), and an outbox passes that on.
+`f16_pauses_in_receipts_do_not_start_the_wait_again` is the test, and `p6_nor_behind_a_backlog_at_the_one_validator_that_all_transfers_name` has lost its mark. The rest of this note is older.
+
+One case, [a storm of refusals](../goodput.md), was mended earlier.
 
 **Cause.** No SDK ever passed "busy" on before the deadline.
 
