@@ -103,7 +103,7 @@ Another tester, who had written none of the code, began with what the first had 
 
 **No wallet paid a key twice. Four more ways led to a false final "no", and all four are mended.** The hour after the last fix is not complete: storms ran for about 40 minutes on builds that had every fix.
 
-The same storms then ran for 29 minutes more on one of those builds, started by an author of the fixes. Four of them gave 96,807 answers, and none was wrong.
+The same storms then ran for 35 minutes more on one of those builds, started by an author of the fixes. Five of them gave 132,856 answers, and none was wrong.
 Two more fixes came after that build, and no storm has run on them: a gateway's repeat that has lost an id, and [elected-1](bugs/elected-1-an-election-on-an-undone-branch.md).
 
 ### What was new in the storms
