@@ -174,7 +174,8 @@ final class Memo {
     boolean lacksOne =
         !copy.ids().hasEndToEnd()
             || Ids.in(memo).filter(ids -> !ids.hasEndToEnd()).isPresent()
-            || !copy.hasUetr() && memo.size() == FULL_BYTES && (Instruction.date(it).isEmpty() || hasTag(memo, copy.reference(), ID_PLACE, undated));
+            || Ids.in(memo).filter(ids -> !copy.hasUetr() && ids.endToEnd().equals(copy.ids().endToEnd())).isPresent()
+                && (Instruction.date(it).isEmpty() || hasTag(memo, copy.reference(), ID_PLACE, undated));
     return lacksOne && !hidesItsTerms(copy, copy.reference(), memo) && mayHaveItsTerms(copy, copy.reference(), memo, false);
   }
 
