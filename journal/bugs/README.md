@@ -754,4 +754,5 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [books-16: gateways without a common book both paid](books-16-gateways-without-a-common-book.md)
 - [conflict-1: an order that was told "conflict" was paid after a loss](conflict-1-a-conflict-that-a-loss-undid.md)
 - [twins-1: the gateway rejected copies of debts that were paid](twins-1-rejections-of-paid-debts.md)
+- [twins-2: the twin of a payment of 5a038357 got ACSC](twins-2-an-old-payments-twin.md)
 - [elected-1: members elected a leader on an undone branch](elected-1-an-election-on-an-undone-branch.md)
