@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, the options with their numbers, why one won, and what we
-guessed wrong. An entry tells how things stood when it was written. [The protocol](../docs/protocol.md)
+guessed wrong. An entry tells how things stood when it was written. [The protocol](../docs/spec/protocol.md)
 and [performance](../docs/performance.md) say how they stand now. Where a later decision replaced an earlier one, the list says so. Such entries use words and rules that are gone, such as *pace* and *pooling*.
 
 ## Start here

@@ -1,6 +1,6 @@
 # Books: the ledger decides that a reference pays once
 
-[The rules](../docs/ledger.md#books) are B1 to B7. This entry has the reasons, what we changed while building them, and what a claim costs.
+[The rules](../docs/spec/ledger.md#books) are B1 to B7. This entry has the reasons, what we changed while building them, and what a claim costs.
 
 ## The problem
 

@@ -31,7 +31,7 @@ A script of its own judged every answer, and every feed, against the final log.
 | from 5a038357, after the fixes but books-13 | | 28,413 | 15,324 | none |
 
 - (a) The judge still ignored payees and memos, and raised false alarms. Its test for double payments was right.
-- (b) 15 keys that b1e7e849 had called rejected were paid later. The programs that told them did not share their store with all the others. The ledger never had those rejections, which is [a stated limit](../docs/promises.md#p3-at-most-once). The SQLite connector did not start after that upgrade, since we had left out `--trust-wal`.
+- (b) 15 keys that b1e7e849 had called rejected were paid later. The programs that told them did not share their store with all the others. The ledger never had those rejections, which is [a stated limit](../docs/spec/promises.md#p3-at-most-once). The SQLite connector did not start after that upgrade, since we had left out `--trust-wal`.
 - (c) With four liars, long readings seldom ended, so many answers were "not known".
 - (d) We replaced the program by a later build in the middle, so the upgraded connectors answered little.
 

@@ -4,7 +4,7 @@
 Our programs keep each rejection beside the ledger, and use the key up again once they see the new epoch. But the ledger paid before they had seen it ([books-14](bugs/books-14-what-the-attack-left-open.md)).
 So the wrong rule was the ledger's: it took a head as a proof of a search, although the history behind that head had changed.
 
-**The choice** is [B8](../docs/ledger.md#books), in two halves.
+**The choice** is [B8](../docs/spec/ledger.md#books), in two halves.
 
 1. A claim names its head XORed with the time at which the epoch began. No format grows, and in the first epoch nothing changes. A client that signs a valid head has seen the present epoch.
 2. The ledger cannot know of a loss before it is declared. So validators that have accepted one take no claim in that epoch, and vouch for no new batch with one.
@@ -26,4 +26,4 @@ The connector signs only in the epoch in which it last read its table `told`. Py
 **Costs.** At each handover the claims under way are stale, and are signed again: one more round of about a second. A draft for several parties must be made again.
 
 **What is left.** A batch that was stored before the loss can be ordered for 30 s after it was made. So members that restore a backup and run again within 30 s of taking it may execute such an order anew.
-[The promises](../docs/promises.md#p3-at-most-once) name that. A program that lacks the folder or the database can still pay a freed key before the note lands, as before.
+[The promises](../docs/spec/promises.md#p3-at-most-once) name that. A program that lacks the folder or the database can still pay a freed key before the note lands, as before.

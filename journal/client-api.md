@@ -40,5 +40,5 @@ eight addresses can shut other strangers out of one validator. We saw no way to 
 ## Python speaks HTTP
 
 That leaves it with three dependencies and no generated code, and makes it a second
-implementation of [formats.md](../docs/formats.md) and a user of the HTTP API. It passed the Rust code's test vectors on
+implementation of [formats.md](../docs/spec/formats.md) and a user of the HTTP API. It passed the Rust code's test vectors on
 its first run.

@@ -6,7 +6,7 @@ At 150,000 transfers a second a validator stores 2.6 PB a year, and all 100 stor
 But this is the first thing in Tidewater that deletes the last copy of something. So the rules had to be few enough to argue in one paragraph.
 
 The first design had 100 pieces of which 20 rebuild, a root over all pieces of all chunks in the log, pieces that members drop when the deal changes,
-and a handover that waits for the next committee's pieces. The first and the last stayed. [The rules](../docs/coding.md) are X1 to X6.
+and a handover that waits for the next committee's pieces. The first and the last stayed. [The rules](../docs/spec/coding.md) are X1 to X6.
 
 ## What changed, and why
 

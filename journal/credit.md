@@ -8,7 +8,7 @@ So refusing was dear, and three more rules slowed it down, which clients heard a
 
 ## What we built
 
-[D1 to D4 and D20](../docs/dissemination.md#the-author): measured capacity, grants, and room that is taken before a request is read. Hand-off lost its rules for catching up and for small machines.
+[D1 to D4 and D20](../docs/spec/dissemination.md#the-author): measured capacity, grants, and room that is taken before a request is read. Hand-off lost its rules for catching up and for small machines.
 `admission` went from 26 tuning numbers to 11, and `dissemination` from 106 to 59, of which the end of a signature for each batch removed about ten.
 
 These differ from the first design:

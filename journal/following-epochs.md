@@ -2,7 +2,7 @@
 
 **Problem.** Every client verified answers against genesis, and knew a validator by its index there. With epochs, keys retire, indices move and addresses change.
 A retired key is under no fault assumption: with four validators, one retired key and one liar are f+1 of an old epoch. The rules that came out are K1 to K5 in
-[api.md](../docs/api.md#epochs), and F13 in [failover.md](../sdk/README.md#failover-and-backpressure).
+[api.md](../docs/spec/api.md#epochs), and F13 in [failover.md](../sdk/README.md#failover-and-backpressure).
 
 ## Learning from answers is not enough
 

@@ -1,7 +1,7 @@
 # Deciding: amendments, key changes and readiness
 
 **The problem.** Members and keys were fixed by genesis. We had a paper design for epochs, and attacked its rules for
-deciding before we built them. The result is G1 to G12 in [the guide](../docs/amendments.md#rules). This entry says what the
+deciding before we built them. The result is G1 to G12 in [the guide](../docs/spec/amendments.md#rules). This entry says what the
 attack changed, and what we chose where the design was silent. Only the weights rest on numbers. The other options were compared
 on paper, and not built.
 

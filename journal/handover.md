@@ -4,7 +4,7 @@
 
 A network had one committee for ever. Every part assumed it: a validator's index was in the data folder's label, in
 the links, in batch headers and in the size of many tables. We wanted members, keys and rules to change on a running
-network, with a pause of at most 3 s. The rules that came of it are in [epochs](../docs/epochs.md).
+network, with a pause of at most 3 s. The rules that came of it are in [epochs](../docs/spec/epochs.md).
 
 Nearly all choices here were made on paper, from counter-examples. Only the pause was measured.
 

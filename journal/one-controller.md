@@ -14,7 +14,7 @@ They conflict only while a window is a fixed time. A starved host needs a long w
     share  = 186 ms / (186 ms + wait)
 
 The rate follows the window, and the window follows the rate. That loop grows while the window lasts longer than a trip, and shrinks otherwise. So the wait settles where the two are equal, whatever the capacity is.
-This is the family of delay-based congestion control, with a window that is a multiple of a measured rate, as in BBR. [D2](../docs/dissemination.md#the-author) has the rule.
+This is the family of delay-based congestion control, with a window that is a multiple of a measured rate, as in BBR. [D2](../docs/spec/dissemination.md#the-author) has the rule.
 
 | before | now |
 |---|---|
@@ -45,7 +45,7 @@ So on such machines the pace is the gain. We did not run that pace with the old 
 **Later bundles.** 16 validators on a third of a core, with intervals of 1 and 0.5 s, carried 15.2 with the limit of 2 s, and 19.0 with 4 s. dbb4da46 carried 17.6. At 2 and 1 s it made no difference.
 The rule that we kept, four block intervals, gives that first case nothing: more would lengthen the recovery from a censoring leader, which we did not test.
 
-**A third down. The controller alone does not carry it.** Its starved hosts are simply full: among 31 it carried 101 to 128, by its settings, against 108. With [their relief (D21)](../docs/dissemination.md#a-slow-member) and the old capacity, seed 101 had a p99 of 1.7 s, and with both 1.4 s.
+**A third down. The controller alone does not carry it.** Its starved hosts are simply full: among 31 it carried 101 to 128, by its settings, against 108. With [their relief (D21)](../docs/spec/dissemination.md#a-slow-member) and the old capacity, seed 101 had a p99 of 1.7 s, and with both 1.4 s.
 With no flow control at all that p99 is the same, so the controller's part is to keep out of the way. Offered 220, 13 validators then carried 46 with no flow control, and 96 to 119 with variants of the controller.
 
 ## The result

@@ -21,7 +21,7 @@ A trial in the simulator counted the seeds of 24 that dated a block back:
 | 1 of 4, after three days | 24 | 24 | 0 |
 | 3 of 4, a quorum | 24 | 24 | 24 |
 
-Any excuse on the peers' word fails, since the wrong clocks are those peers. The last row is [an assumption](../docs/promises.md#what-all-of-them-assume).
+Any excuse on the peers' word fails, since the wrong clocks are those peers. The last row is [an assumption](../docs/spec/promises.md#what-all-of-them-assume).
 
 ## What we built
 

@@ -1,6 +1,6 @@
 # The bytes of coded history
 
-[The log's rules](../docs/coding.md) say who keeps which pieces, and when a copy may go. This is about the pieces themselves: their layout, reading them among
+[The log's rules](../docs/spec/coding.md) say who keeps which pieces, and when a copy may go. This is about the pieces themselves: their layout, reading them among
 33 liars within 5 s and 2 MB, and what else must hold before a copy is deleted.
 
 ## Layout

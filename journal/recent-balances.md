@@ -1,6 +1,6 @@
 # Which height a client should trust
 
-A statement is proven complete by two signed counts ([api.md](../docs/api.md#statements)). That is only as good as the closing balance is recent, and the SDKs used to take the height from the first validator to answer. It could name
+A statement is proven complete by two signed counts ([api.md](../docs/spec/api.md#statements)). That is only as good as the closing balance is recent, and the SDKs used to take the height from the first validator to answer. It could name
 an old one, and f+1 honest validators would sign it. They now take the (f+1)th highest of a quorum's heights, never go below a receipt that they have seen, and refuse what is over 20 s old. That costs 2f+1 small
 calls for each balance. The other way, trying f+1 validators' heights from the highest down, is cheaper on a good day, but lets each liar cost a round of waiting.
 

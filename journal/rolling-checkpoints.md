@@ -4,7 +4,7 @@
 and execution had to wait for it. A start hashed the opening balances, built the table of genesis and then applied the snapshot, all on one thread: 27 s. With 32 million
 accounts, a restart of all left 10.3 s without a receipt, so P6 was broken. A joiner needed its peers to keep one whole snapshot open for it, which was a *loan*.
 
-**The design** is in [the ledger](../docs/ledger.md#checkpoints-and-joining). The last commit with snapshots is 2876dd2b.
+**The design** is in [the ledger](../docs/spec/ledger.md#checkpoints-and-joining). The last commit with snapshots is 2876dd2b.
 
 ## Choices
 

@@ -55,7 +55,7 @@ statements. It is not true of archiving (1.4 µs a transfer) or of a follower of
   allocating, encoding and copying. We did not time the two versions in turn, so we claim no figure.
 - Archiving is three copies by the kernel: read the segment, write the object, read it back. Streaming
   it in parts would spare some page faults, a fifth of the cost by the profile, and would need multipart
-  uploads. Dropping the read-back would give up D6 of [storage](../docs/storage.md). We did neither.
+  uploads. Dropping the read-back would give up D6 of [storage](../docs/spec/storage.md). We did neither.
 
 We expected to read all this off the validator's total CPU, and could not: that falls when extras are added,
 because batches grow when CPU is short. Only the extras' own threads show their cost.

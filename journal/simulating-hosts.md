@@ -183,7 +183,7 @@ committee. Latency pays for that, and passes a second at p99 a little above 300 
 breaks next is the leader, which sends every certificate to everyone.
 
 That table has ideal hosts. These are the predictions for 300 validators on small hosts, with two seeds each.
-They too are of older code, and a real network [may no longer set](../docs/amendments.md#parameters) such long intervals:
+They too are of older code, and a real network [may no longer set](../docs/spec/amendments.md#parameters) such long intervals:
 
     tidewater-lab sim --validators 300 --seeds 0..2 --hosts --cores 2 --rate 30000 --seconds 12 --warm-up 6 \
         --batch-interval-ms 1000 --block-interval-ms 500

@@ -69,7 +69,7 @@ Each validator made 41 BLS signatures a second in place of 628, and checked 50 c
 ## What it costs against liars
 
 A leader owes nothing until a batch is bundled, which takes three trips, and certified, which takes two more. So the **first** lying leader lasts up to 1.1 s longer. We took 0.4 s back: a closing block now restarts a bundle's time only if the bundle could not have been in it.
-Elections cost what they did, so by the arithmetic of [the odds](../docs/ordering.md#how-long-a-recovery-takes) liars still need five or six wins. A leader that orders only bundles keeps the lead.
+Elections cost what they did, so by the arithmetic of [the odds](../docs/spec/ordering.md#how-long-a-recovery-takes) liars still need five or six wins. A leader that orders only bundles keeps the lead.
 
 The longest gap between receipts in a run, in seconds, with 16 validators and 60 seeds from 7,000,000, before that change to closing. No run passed 10 s. The networks have other ids, and so other lots, and 60 seeds say little of the tail.
 

@@ -80,7 +80,7 @@ A hundred processes on one machine still run, but transfers [wait for seconds](b
 ## 300 validators
 
 [300 validators](../results/many-hosts/300-validators.json), three on each of those hosts, carried 5,000 transfers a second from 100,000 wallets. The batch interval was 2 s, and the block interval 1 s.
-We killed the leader after 25 s. A real network [may no longer set](../docs/amendments.md#parameters) such long intervals.
+We killed the leader after 25 s. A real network [may no longer set](../docs/spec/amendments.md#parameters) such long intervals.
 
 | | p50 | p99 | cores a validator |
 |---|---|---|---|

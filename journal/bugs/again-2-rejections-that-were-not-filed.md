@@ -20,4 +20,4 @@ No outbox can mend that. After the loss, it and the ledger are the same whether 
 `test_nor_is_one_that_a_program_without_the_outbox_has_told` is marked.
 
 **Closed by [books](../the-outbox-on-books.md).** Each rejection or cancellation that is told goes into one file, and after a loss a note uses its key up again. So the answer now outlasts the folder too, which it did not before.
-A rejection that no folder has is an assumption in [the promises](../../docs/promises.md#p3-at-most-once). `each_no_that_was_told_outlasts_a_loss_and_then_its_folder` asserts both sides.
+A rejection that no folder has is an assumption in [the promises](../../docs/spec/promises.md#p3-at-most-once). `each_no_that_was_told_outlasts_a_loss_and_then_its_folder` asserts both sides.

@@ -7,7 +7,7 @@ Separately, the model check showed that one wipe and a later traitor could aband
 **The cause.** Only the data folder knew what a validator had signed. S6 assumed that the folder might be old, but counted the validator itself, and others that
 had forgotten as much, in its handshake. Its timeouts then reported a lower QC than it had commit-voted for.
 
-**The fix** is rules S7 and S8 in [ordering](../../docs/ordering.md#safety), and H10 in [epochs](../../docs/epochs.md).
+**The fix** is rules S7 and S8 in [ordering](../../docs/spec/ordering.md#safety), and H10 in [epochs](../../docs/spec/epochs.md).
 
 - A mark outside the folder holds the epoch, the round and the highest QC of the last signature. A validator that is behind its mark signs nothing and answers no ping.
 - Without a mark, it needs a quorum of the others, signs nothing until it holds a QC from above its fence, and asks for rounds to be closed with the unsigned `Abstention`.

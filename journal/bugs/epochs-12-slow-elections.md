@@ -26,7 +26,7 @@ gets a leader's timeout, which includes the block interval. With every message a
 **Why no timer mends that.** A liar that shows its candidate late looks just like an honest winner on a slow link, and those links are why such an interval is chosen.
 A shorter window [leaves such a network without a leader](../three-hundred-validators.md). So does a long window for only the first election, after any outage. We weighed both on paper only.
 
-**Second fix.** The ceremony and amendments refuse a batch interval over 400 ms, and a block interval over 200 ms (G5). By [the table of a recovery](../../docs/ordering.md#how-long-a-recovery-takes),
+**Second fix.** The ceremony and amendments refuse a batch interval over 400 ms, and a block interval over 200 ms (G5). By [the table of a recovery](../../docs/spec/ordering.md#how-long-a-recovery-takes),
 three wins then take 9.2 s at worst, and with 500 and 250 ms they would take 10.1 s. A test network on starved machines may keep longer intervals, but not lengthen them.
 
 **Tests.** `p6_and_in_a_large_committee_too` and `p6_and_if_the_winners_carry_only_junk` use the longest intervals that are accepted. They took 17.9 and 16.7 s before.

@@ -6,7 +6,7 @@ so every move of such keys to a clean machine also used up one of the f.
 
 **The cause.** Only a member could replace a lost mark, and nothing kept a guest without one from asking for a seat.
 
-**The fix** is rule S9 in [ordering](../../docs/ordering.md#safety). Such a guest polls the members once, as a reader's validator does. A quorum's fresh answers show that the epoch has not ended,
+**The fix** is rule S9 in [ordering](../../docs/spec/ordering.md#safety). Such a guest polls the members once, as a reader's validator does. A quorum's fresh answers show that the epoch has not ended,
 so it cannot have signed in the next. It writes a mark that says so, and only then declares. Newcomers therefore need no mark.
 
 **What I did not do.** The date of a recent block would have been simpler, but P1 would then rest on the guest's clock. Only to hold the declaration back would have left the amendment waiting for an operator.

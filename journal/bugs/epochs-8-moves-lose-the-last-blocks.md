@@ -25,4 +25,4 @@ that declaration ends no epoch, even after the interval, and another member's ke
 G13 has three planted bugs, and the random mixes find each.
 
 **A later review,** by reading only, found no way around G10 and G13. After an amendment that raises f, all who hold the last blocks may be fewer than the new f+1. If they crash, the rest wait for one of them.
-Those are still catching up, so more than f are then faulty. To sign the handover later would only move that wait into the old epoch. It is now among [the limits](../../docs/epochs.md#limits).
+Those are still catching up, so more than f are then faulty. To sign the handover later would only move that wait into the old epoch. It is now among [the limits](../../docs/spec/epochs.md#limits).

@@ -1,7 +1,7 @@
 # epochs-9: retired keys can still sign for their own epoch
 
 **How it shows.** A quorum of one past epoch's keys signs a second handover. Whoever starts from genesis cannot tell it from the true one. The test is
-`a_handover_that_retired_keys_have_forged_is_refused_by_whoever_starts_from_genesis`, and [the threat model](../../docs/threat-model.md#retired-keys) says who is safe.
+`a_handover_that_retired_keys_have_forged_is_refused_by_whoever_starts_from_genesis`, and [the threat model](../../docs/spec/threat-model.md#retired-keys) says who is safe.
 
 **Why it is open.** Both chains are signed by the very keys that genesis names. Only something newer than genesis can choose between them, such as a recent handover.
 

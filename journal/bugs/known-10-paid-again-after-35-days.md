@@ -26,4 +26,4 @@ Only the validators see that program, so only a rule of theirs could stop it. Su
 **Cost.** A new outbox reads a wallet's whole history before its first payment, and a folder's outbox keeps an entry in memory for each debit. Each existing outbox reads it once.
 
 **With [books](../the-outbox-on-books.md)** that program is a plain client like any other. Its payments are entered, so no outbox pays them again, but the ledger does not check them.
-The fault is inside a superseded program, so it is now an upgrade step in the changelog, and an assumption in [the promises](../../docs/promises.md#p3-at-most-once).
+The fault is inside a superseded program, so it is now an upgrade step in the changelog, and an assumption in [the promises](../../docs/spec/promises.md#p3-at-most-once).

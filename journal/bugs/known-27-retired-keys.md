@@ -14,7 +14,7 @@ Little is lost: a forger chooses the addresses in its own chain, and would list 
 **Cost.** None in time.
 
 **What is still open.** A client that has yet to learn the handover that retired those keys can be deceived, if it hears nobody else, or stopped, if it hears both chains. Both are validly signed, so nothing that it holds tells them apart.
-A count of who shows which would let whoever has taken over the old addresses deceive a client that now only stops. A [trusted handover](../../docs/threat-model.md#retired-keys) tells them apart. A liar at an address that the user has given can stop a client too.
+A count of who shows which would let whoever has taken over the old addresses deceive a client that now only stops. A [trusted handover](../../docs/spec/threat-model.md#retired-keys) tells them apart. A liar at an address that the user has given can stop a client too.
 That cannot be ignored either: a client that has saved a forged chain hears the true one from just such an address, and sees the same.
 `a_retired_quorum_does_not_deceive_a_client_that_starts_from_genesis` and `one_liar_with_a_retired_quorums_keys_does_not_stop_a_client_that_hears_the_true_chain` are marked.
 No mark shows that a retired key is kept for as long as its archive is down.

@@ -6,7 +6,7 @@
 
 **Cause.** A pass was shown as it is, and every validator accepts it.
 
-**Fix.** From protocol version 6, all three SDKs keep back the second half of the pass's signature, and use it as a Schnorr key to sign the validator's voting key ([the bytes](../../docs/formats.md#passes)). No other validator takes that, and it ends when the member changes its keys or leaves.
+**Fix.** From protocol version 6, all three SDKs keep back the second half of the pass's signature, and use it as a Schnorr key to sign the validator's voting key ([the bytes](../../docs/spec/formats.md#passes)). No other validator takes that, and it ends when the member changes its keys or leaves.
 
 | also weighed | why not |
 |---|---|

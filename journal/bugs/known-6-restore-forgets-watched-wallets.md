@@ -38,6 +38,6 @@ It can be given a wallet only in `--watch FILE`. If that file goes back with the
 Without a key that has an account, the connector has written nothing to the ledger, and validators keep no record of reads. So both start with the same bytes, and get the same answers from the validators. If no reader has read in between, both get the same calls too.
 So they do the same. The second must go on, and must post nothing of that wallet, which it was never given. So the first posts nothing of it either. When the line is added again, the two are still the same, and in the second the wallet's earlier credits must not be posted ([reads-5](reads-5-an-upgrade-posts-old-credits.md)).
 
-The only ways out change the question: to refuse new lines without a key, or to ask at every start. We took neither, since a key with an account is the cure for whoever wants one. [The promises](../../docs/promises.md#what-all-of-them-assume) state the assumption.
+The only ways out change the question: to refuse new lines without a key, or to ask at every start. We took neither, since a key with an account is the cure for whoever wants one. [The promises](../../docs/spec/promises.md#what-all-of-them-assume) state the assumption.
 
 Nothing is lost for good. Once the line is back, a call with `from` files the missed credits, and needs no key. The test is `also_for_a_line_that_a_restore_has_taken_from_that_file`.

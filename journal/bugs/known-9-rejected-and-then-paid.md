@@ -20,5 +20,5 @@ Nor is a veto made by `send --out`, with a horizon, or by an issuer that has no 
 **Cost.** See the decision. The command searches a folder once for each wallet, after its payment. Without the outbox, a vetoed reference gives `insufficient_funds`, whatever the first reason was.
 
 **Closed by [books](../the-outbox-on-books.md).** Vetoes are gone. Every outbox, in all three SDKs, now carries each old rejection over with a note before its wallet pays, also from a draft, with a horizon, or for an issuer.
-What is left is a folder that is lost before that. No file and no block then holds the fact, so it is an assumption in [the promises](../../docs/promises.md#p3-at-most-once).
+What is left is a folder that is lost before that. No file and no block then holds the fact, so it is an assumption in [the promises](../../docs/spec/promises.md#p3-at-most-once).
 `earlier_outboxes` in the command's tests repeats what the four real releases answered, with the folder and then without it.

@@ -2,7 +2,7 @@
 
 **How it showed.** By reading. `/safe-to-stop` counted the peers that were whole, and nothing else. With four validators, all four answered 200 at once. The guide told operators to agree on an order.
 
-**The fix** is rule C10 in [the protocol](../../docs/protocol.md). `/safe-to-stop` takes a turn. The validator first ceases to vouch for its own copy, and then needs fresh answers from a quorum of
+**The fix** is rule C10 in [the protocol](../../docs/spec/protocol.md). `/safe-to-stop` takes a turn. The validator first ceases to vouch for its own copy, and then needs fresh answers from a quorum of
 others that are whole and neither have a turn nor ask for one. Of any validators that have a turn together, the last to ask has heard from a quorum that includes none of them.
 
 **Why not a lease in the log.** It would need a new kind of entry and new state in snapshots, and a liar could hold the lease for ever. Here a liar can only withhold its own answer, as it always could.

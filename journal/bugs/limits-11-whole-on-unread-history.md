@@ -30,4 +30,4 @@ handovers wait. We have not measured how fast the readers are. A start is whole 
 **A second review** ran the rounds with four readers that overtake each other and give up halfway, through power losses, older snapshots and joins.
 No block was last read earlier than they say: `w15_no_block_was_last_read_earlier_than_the_rounds_say`. It fails if a round looks at its last stretch in place of its first.
 
-**Ended** by [a new design](../one-repair-loop.md). Damage after the last read is [an assumption](../../docs/promises.md#what-all-of-them-assume).
+**Ended** by [a new design](../one-repair-loop.md). Damage after the last read is [an assumption](../../docs/spec/promises.md#what-all-of-them-assume).

@@ -7,7 +7,7 @@ Still open. In a committee of at most 15, liars now win no more than f elections
 **Cause.** A liar with the lowest ticket can always split the vote, and the others cannot tell that from an honest winner whose last vote is on its way.
 
 **What we did.** No validator [times out alone](ordering-2-spoiled-elections.md) any more. And an elected leader now stays for an hour after three leaders were deposed in a day, and for a day after four.
-That leaves about six tries a day. [The odds](../../docs/ordering.md#how-long-a-recovery-takes) are worked out for the slowest stable network, which is why one try looks worse than the 1 in 1,000 that we used to claim.
+That leaves about six tries a day. [The odds](../../docs/spec/ordering.md#how-long-a-recovery-takes) are worked out for the slowest stable network, which is why one try looks worse than the 1 in 1,000 that we used to claim.
 
 **Tests.** `l3_after_three_leaders_have_been_deposed_the_next_stays_for_an_hour` failed before. `p6_holds_even_if_liars_win_every_election` is expected to fail: its liars are the f validators that hold the next winning tickets.
 
@@ -114,7 +114,7 @@ Ten liars of 31 win six draws in a row in one try of 890, and seven in one of 2,
 
 **What the documents had left out.** They named the patient election, but not the time for links to come back, nor the election under way. We ran 686 outages of 6 to 32 s with every message at 174 ms.
 Links took about 0.7 s, the rest of an ordinary election up to 1.2 s, a win 1.2 s, a patient win 3.65 s, and the honest election with its receipt mostly 1.2 s. One run broke P6, with six wins and 12.2 s.
-By these figures five wins are enough if one is patient, and four if the outage ends at the worst moment. That is one fewer than without an outage, and [the odds](../../docs/ordering.md#how-long-a-recovery-takes) now say so. We saw no breach with so few.
+By these figures five wins are enough if one is patient, and four if the outage ends at the worst moment. That is one fewer than without an outage, and [the odds](../../docs/spec/ordering.md#how-long-a-recovery-takes) now say so. We saw no breach with so few.
 
 **No fix.** We tried nothing new. The patient election's votes were split 11 to 10, which is just what ten liars that feign dissent can show. Heeding that, or a shorter patient election, shuts slow voters out (limits-19).
 Making patient elections rarer would not help, since liars choose how many fail during the outage.
@@ -134,7 +134,7 @@ That would make it one try in 27 to 80. None of our test attacks does so. Checke
 After an outage there is no first leader. But links take 0.7 s to come back, the election that is under way may be lost (up to 1.2 s), and a win in a patient election takes 3.7 s.
 **Then four or five wins are enough: one try in 80 to 240,** if liars have failed just so many elections during the outage that a patient one is among them. The daily odds below count no outages.
 
-With up to 15 validators, liars win at most four draws in a row, so they pass 10 s only with an outage or a trick. At the longest intervals that [the ceremony accepts](../../docs/amendments.md#parameters), a win takes 1.65 s, and they need one fewer.
+With up to 15 validators, liars win at most four draws in a row, so they pass 10 s only with an outage or a trick. At the longest intervals that [the ceremony accepts](../../docs/spec/amendments.md#parameters), a win takes 1.65 s, and they need one fewer.
 
 To try again, liars need the lead again, and by L3 honest winners hand it on only four times a day. Liars win a third of the last elections too, so they get about six tries a day.
 **A day of unbroken attack thus breaks P6 with odds of 1 in 40 to 120, or up to 1 in 5 with the two tricks.** A lying member can also [force a handover every 10 minutes](../../docs/governance.md#limits) until it is removed.

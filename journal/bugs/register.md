@@ -155,7 +155,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   replay on four idle cores, and a long one on a share of one.
 - **Found by:** `tidewater-lab bench --validators 4 --rate 150000 --seconds 40`, with a `crash` of
   `all` at 25 s for 1 s.
-- **Fix:** a snapshot is also due every 10 s of block time (E13 in [ledger.md](../../docs/ledger.md)), so the
+- **Fix:** a snapshot is also due every 10 s of block time (E13 in [ledger.md](../../docs/spec/ledger.md)), so the
   replay is in proportion to what the validator had been keeping up with.
 - **Not fully mended:** the same run afterwards, at a load average of 220 to 250 on 32 cores, still
   had a gap of 13.8 s. There the executor's one thread could barely keep up with live traffic, so
@@ -212,7 +212,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Symptom:** two conflicting commit certificates, with never more than one of four validators faulty at a time.
 - **Cause:** the design's claim was too strong: a wiped validator's old signatures outlive its rejoining.
 - **Found by:** `cargo test -p tidewater-model a_wiped_validator`.
-- **Fix:** the mark, S7 and S8 in [ordering.md](../../docs/ordering.md#safety); see [the journal](epochs-1-old-quorum-forks.md). At first we [believed that none was possible](../wiped-disks.md), which is true only if the mark is rolled back too.
+- **Fix:** the mark, S7 and S8 in [ordering.md](../../docs/spec/ordering.md#safety); see [the journal](epochs-1-old-quorum-forks.md). At first we [believed that none was possible](../wiped-disks.md), which is true only if the mark is rolled back too.
 
 ## An acked transfer read as "pending" just after a restart
 
@@ -777,7 +777,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Symptom:** 0 of 100 balance reads succeeded while a stranger asked for statements.
 - **Cause:** a page was charged after it was read, so hanging up made it free. All clients shared a few threads.
 - **Found by:** the same review.
-- **Fix:** pages are [paid for in advance](../../docs/api.md#access), and each client reads on threads of its own quota.
+- **Fix:** pages are [paid for in advance](../../docs/spec/api.md#access), and each client reads on threads of its own quota.
   `a_stranger_who_hangs_up_has_paid_for_the_read`, `strangers_whose_reads_hang_do_not_delay_a_client_with_a_credential`.
 
 ## Malformed submissions were not limited
@@ -785,7 +785,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Symptom:** a stranger with a limit of 2,000 transfers a second had 840,000 a second parsed and answered.
 - **Cause:** only transfers that were let in were charged.
 - **Found by:** the same review.
-- **Fix:** refusals, calls and connections cost [overhead](../../docs/api.md#access), and a client that owes any is not read.
+- **Fix:** refusals, calls and connections cost [overhead](../../docs/spec/api.md#access), and a client that owes any is not read.
   `malformed_submissions_are_taken_no_faster_than_the_limits_allow`.
 
 ## Idle connections to the admin port stopped a validator
@@ -952,7 +952,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** the rate cap counts weight, and is paid after a batch is sealed. But queues, parcels and batches were limited only by size,
   and a governance entry can weigh 60 times as much as plain transfers of its size.
 - **Found by:** reading. `cargo test -p tidewater-dissemination weight::` has the tests.
-- **Fix:** those limits count weight too (D2, D5 and D18 in [dissemination.md](../../docs/dissemination.md)).
+- **Fix:** those limits count weight too (D2, D5 and D18 in [dissemination.md](../../docs/spec/dissemination.md)).
 
 ## The Python SDK used a handover before it had saved it
 
@@ -1025,7 +1025,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   the SDKs accepted it, even if they knew every handover. A payee could be told that it was paid, or a payer that it should sign anew.
 - **Cause:** only the height of a receipt was compared with the end of its epoch, and the forger can name any height. An "expired" was not compared at all.
 - **Found by:** reading. `docs/vectors.json` has two such receipts, and `a_retired_key_and_one_liar_cannot_forge_a_receipt` has the "expired".
-- **Fix:** the time of the block and the deadline of the transfer must fit the epoch too ([step 8](../../docs/formats.md#receipt)).
+- **Fix:** the time of the block and the deadline of the transfer must fit the epoch too ([step 8](../../docs/spec/formats.md#receipt)).
 
 ## After a handover, one stranger could keep a validator busy with signing
 
@@ -1050,7 +1050,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** an author whose uplink was full could not hand off, and those that caught up could not help, because their window waited for their own execution.
   Clients then avoided the late authors, and were refused again and again by those that were behind.
 - **Found by:** `sim --validators 31 --seeds 1 --situation third-returns`. Two tests of `cargo test -p tidewater-dissemination d21` fail without the fix.
-- **Fix:** [D21](../../docs/dissemination.md#a-busy-validator). All 12 seeds hold, at 1.86 s or less. [The journal](../a-third-returns.md) has the trace.
+- **Fix:** [D21](../../docs/spec/dissemination.md#a-busy-validator). All 12 seeds hold, at 1.86 s or less. [The journal](../a-third-returns.md) has the trace.
 
 ## The SDK sent transfers to validators that said that they were behind, and waited too long for dead ones
 
@@ -1073,7 +1073,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** there were two. A validator refused its busiest client a clump of transfers that was under half a batch, and each refusal stopped that client's window from growing.
   And windows that had fallen to one grew back only by rounds of receipts, since the retry budget was a moment of such a bank's traffic.
 - **Found by:** [uneven loads in the simulator](../uneven-loads.md). The tests `d2_the_busiest_client` and `f4_a_large_bank` fail without the fixes.
-- **Fix:** the queue always has room for the next batch ([D2](../../docs/dissemination.md#the-author)), and a large client's new transfers refill its budget ([F4](../../crates/client/README.md#where-a-transfer-goes)).
+- **Fix:** the queue always has room for the next batch ([D2](../../docs/spec/dissemination.md#the-author)), and a large client's new transfers refill its budget ([F4](../../crates/client/README.md#where-a-transfer-goes)).
 
 ## With long intervals, authors waited 12 s for checkers that were cut off
 
@@ -1101,7 +1101,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Symptom:** an amendment could set `key_change_interval_ms` to 0. One member could then force one handover after another.
 - **Cause:** the parameter had no lower limit.
 - **Found by:** reading. The ledger's test of unworkable amendments has the case.
-- **Fix:** an amendment cannot lower it to less than 10 s. [The threat model](../../docs/threat-model.md#what-is-not-covered-yet) says what such a member can still do.
+- **Fix:** an amendment cannot lower it to less than 10 s. [The threat model](../../docs/spec/threat-model.md#what-is-not-covered-yet) says what such a member can still do.
 ## Newcomers avoided two of four members, and could not catch up
 
 - **Symptom:** an amendment waited for two newcomers for over 40 s (P6). They executed about 10 s behind.
@@ -1115,13 +1115,13 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** the initial window and the queue were divided by the slowdown, although a slow machine keeps each byte in flight for longer.
   The SDK also took its timeout from the first receipts, which wait for no interval, and so left healthy validators.
 - **Found by:** `NETWORK= scripts/fault-campaign FOLDER 100 8000 no-faults`. The tests are `d4_small_machines_accept` and `f1_a_quick_first_receipt`.
-- **Fix:** only the uncertified limit is divided ([D4](../../docs/dissemination.md#the-author)), and the SDK's timeout is never under what the intervals explain.
+- **Fix:** only the uncertified limit is divided ([D4](../../docs/spec/dissemination.md#the-author)), and the SDK's timeout is never under what the intervals explain.
 
 ## A silent helper held a transfer for 16 s on small machines
 
 - **Cause:** the parcel timeout was multiplied by the slowdown, which is large in a small committee even when the interval is short.
 - **Found by:** the test `d2_copies_of_a_liars_key_change`, once the queue was long enough for a hand-off.
-- **Fix:** the timeout follows the round trip and the batch interval ([D17](../../docs/dissemination.md#a-busy-validator)).
+- **Fix:** the timeout follows the round trip and the batch interval ([D17](../../docs/spec/dissemination.md#a-busy-validator)).
 
 ## The lab lost its proof of a power loss
 
@@ -1149,4 +1149,4 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** a guest gets no pushes, but fetched within a member's limits. The bytes that it could ask for in one round trip were about what the log grew by, and two slow members could hold all of them.
   It also gave members only the short timeout for fresh batches, although it asked seconds later and was served as a backlog. So it gave up on honest members, and asked twice.
 - **Found by:** at 25dc094, `sim --validators 4 --handovers 100`, seeds 8980 and 13910. The tests are `d13_a_guest_asks_for_more` and `d13_a_guest_does_not_ask_twice`.
-- **Fix:** a guest also uses the memory that a member keeps for pushes, and always allows for a backlog's wait ([D13](../../docs/dissemination.md#fetching)). Nothing changes for members.
+- **Fix:** a guest also uses the memory that a member keeps for pushes, and always allows for a backlog's wait ([D13](../../docs/spec/dissemination.md#fetching)). Nothing changes for members.

@@ -62,4 +62,4 @@ So a real loss would fill the disk (W5), and that is likelier than such denials.
 **A server whose own mount is away** for just a put and its read-back keeps the copy under its mount point. No fix is possible. Until the local segment goes, it answers every request as a sound server would.
 That holds for any further read too, however late, since its mount can be away for that one as well. It cannot be told from a sound server that loses the object just after our last read, and the loss is found in the same way (limits-11).
 
-**Ended** by [a new design](../one-repair-loop.md). Damage after the last read is [an assumption](../../docs/promises.md#what-all-of-them-assume).
+**Ended** by [a new design](../one-repair-loop.md). Damage after the last read is [an assumption](../../docs/spec/promises.md#what-all-of-them-assume).

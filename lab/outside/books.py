@@ -1,4 +1,4 @@
-"""The rules B1 to B8 of docs/ledger.md. Those who wrote the ledger's rules wrote these too."""
+"""The rules B1 to B8 of docs/spec/ledger.md. Those who wrote the ledger's rules wrote these too."""
 
 from bisect import bisect_left
 from dataclasses import dataclass, field

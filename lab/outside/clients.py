@@ -179,7 +179,7 @@ class Clients:
             self.orders.settings[wallet] = answer
 
     async def prove_statement(self):
-        """The steps of docs/api.md, with each call at another validator."""
+        """The steps of docs/spec/api.md, with each call at another validator."""
         path, account = self.account()
         closing = await self.get("balance", self.anyone(), f"{path}/balance?signed=true", **account)
         cursor, records = closing and closing["cursor"], []

@@ -1,4 +1,4 @@
-"""The bytes of docs/formats.md, written from that page alone."""
+"""The bytes of docs/spec/formats.md, written from that page alone."""
 
 import hashlib
 import struct

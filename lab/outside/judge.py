@@ -16,7 +16,7 @@ from state import codes
 RECOVERY_LIMIT_US = 10_000_000
 # What F12 of crates/client/README.md allows the Rust SDK. The others name no limit.
 SDK_LIMIT_US = 20_000_000
-# The refusals of which docs/api.md says that the bytes can never take effect.
+# The refusals of which docs/spec/api.md says that the bytes can never take effect.
 FINAL_REFUSALS = set("memo_too_long too_many_legs wrong_network zero_amount weak_key".split())
 # A co-signer could correct these. Our clients never do, so such an order must stay out of the log.
 SIGNATURE_REFUSALS = {"malformed", "bad_signature", "missing_signature", "surplus_signature"}
@@ -591,7 +591,7 @@ class Judge:
                 yield f"{event['node']} gave a receipt that only a retired committee has signed"
 
     def saved_proofs_stay_valid(self):
-        """A true receipt or "expired" still passes step 8 of docs/formats.md after its epoch."""
+        """A true receipt or "expired" still passes step 8 of docs/spec/formats.md after its epoch."""
         proofs = [(it["epoch"], entry["id"], it["timestamp"]) for _, entry, it in self.receipts[0]]
         for event in self.honest("lookup"):
             if event["body"]["status"] == "expired":

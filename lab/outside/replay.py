@@ -1,4 +1,4 @@
-"""The rules of docs/ledger.md, one transfer after another. spending.py and books.py have parts."""
+"""The rules of docs/spec/ledger.md, transfer by transfer. spending.py and books.py have parts."""
 
 from dataclasses import replace
 

@@ -1,6 +1,6 @@
 //! The root of trust: a checked genesis, the handovers since, and the results already verified.
 //!
-//! Only the newest known committee is believed (K1 in docs/api.md). The keys of earlier ones are no
+//! Only the newest known committee is believed (K1 in docs/spec/api.md). The keys of earlier ones are no
 //! longer under the fault assumption: with four validators, one retired key and one liar are f+1.
 
 use std::io;

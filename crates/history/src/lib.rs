@@ -11,7 +11,7 @@
 //! - A read returns the right bytes or an error, from any source. Each 4 kB is checked by itself.
 //! - Memory does not grow with history, and the cost of a look-up grows with its logarithm.
 //!
-//! `docs/ledger.md` describes the formats.
+//! `docs/spec/ledger.md` describes the formats.
 
 mod archive;
 mod at_once;

@@ -1,7 +1,7 @@
 //! Executes committed transfers: balances, seen ids and results.
 //!
 //! The [`Ledger`] is a function of the committed log and of nothing else: it has no clock and no
-//! disk. The rules that it keeps are numbered E1 and B1 and up in `docs/ledger.md`.
+//! disk. The rules that it keeps are numbered E1 and B1 and up in `docs/spec/ledger.md`.
 //!
 //! A block is executed in steps, so that whoever shares the ledger with readers can let them in
 //! between two batches, and can hash outside the lock:

@@ -19,7 +19,7 @@
 //!   thirty-three dead leaders in a row cost no more than one.
 //! - Every start is treated as if the disk might be old.
 //!
-//! `docs/ordering.md` numbers the rules that comments and tests cite. To read
+//! `docs/spec/ordering.md` numbers the rules that comments and tests cite. To read
 //! the code, start at `safety/rules.rs`, which is all that P1 rests on, and then
 //! at `advance` in `machine/steps.rs`.
 

@@ -47,7 +47,7 @@ pub enum Reason {
     )]
     Behind,
     #[error(
-        "these bytes are not a transfer that the network takes now; see docs/formats.md. They may be a damaged copy of one, so wait until what you signed has expired before signing anew"
+        "these bytes are not a transfer that the network takes now; see docs/spec/formats.md. They may be a damaged copy of one, so wait until what you signed has expired before signing anew"
     )]
     Malformed,
     #[error("the memo is over 4,096 bytes; shorten it and sign again")]

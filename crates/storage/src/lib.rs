@@ -15,7 +15,7 @@
 //! - A full disk refuses batches first and votes last, and never stops a read or a start.
 //! - The log holds only what is recent, so memory and the time to start are bounded.
 //!
-//! `docs/storage.md` has the rules, and this crate's `README.md` the formats.
+//! `docs/spec/storage.md` has the rules, and this crate's `README.md` the formats.
 
 pub mod disk;
 mod error;

@@ -1,4 +1,4 @@
-//! The judge of Tidewater's promises, P1 to P7 in `docs/promises.md`.
+//! The judge of Tidewater's promises, P1 to P7 in `docs/spec/promises.md`.
 //!
 //! It is written from the promises alone. It sees only a [`Record`] of what clients sent and got
 //! back, and the logs that they read afterwards. It has its own serial replay, and shares nothing

@@ -34,7 +34,7 @@ def certify(folder: Path) -> None:
 
 @pytest.fixture
 def guarded(localnet: Localnet) -> Iterator[Endpoint]:
-    """Restarts validator 0 as docs/api.md describes, and gives the way to reach it."""
+    """Restarts validator 0 as docs/spec/api.md describes, and gives the way to reach it."""
     home = localnet.folder / "localnet/validator-0"
     certify(home)
     credential = json.loads(subprocess.check_output([BINARY, "--json", "credential", "payroll"]))

@@ -13,7 +13,7 @@ use super::schema;
 /// Why a call failed or a transfer was refused, and what to do about it.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
-    /// One of the names in docs/api.md.
+    /// One of the names in docs/spec/api.md.
     pub reason: String,
     /// What to do, for people.
     pub message: String,

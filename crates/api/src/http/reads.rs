@@ -364,7 +364,7 @@ pub(super) async fn governance(
 #[utoipa::path(
     get, path = "/v1/genesis", tag = "validator",
     responses(
-        (status = OK, description = "The file, as in docs/formats.md", body = Object),
+        (status = OK, description = "The file, as in docs/spec/formats.md", body = Object),
         (status = "default", description = "The call failed", body = json::Problem),
     ),
 )]

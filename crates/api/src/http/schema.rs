@@ -5,7 +5,7 @@
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-/// Proof of a transfer's final outcome. docs/formats.md says how to verify it.
+/// Proof of a transfer's final outcome. docs/spec/formats.md says how to verify it.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
@@ -82,7 +82,7 @@ pub struct Signatory {
     key: String,
 }
 
-/// What a transfer does. docs/formats.md explains each kind.
+/// What a transfer does. docs/spec/formats.md explains each kind.
 #[derive(Deserialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Action {

@@ -510,7 +510,7 @@ fn a_feed_without_a_key_goes_back_for_a_wallet_of_its_file() {
     wait_for(&connector, &["25.00"]);
 }
 
-/// Nothing outside its machine knows of the lost line (docs/promises.md).
+/// Nothing outside its machine knows of the lost line (docs/spec/promises.md).
 #[test]
 fn also_for_a_line_that_a_restore_has_taken_from_that_file() {
     let folder = Folder::new();

@@ -1,4 +1,4 @@
-//! Clients of a running network whose committee changes (K1 to K5 in docs/api.md).
+//! Clients of a running network whose committee changes (K1 to K5 in docs/spec/api.md).
 
 use std::collections::BTreeSet;
 use std::future::ready;

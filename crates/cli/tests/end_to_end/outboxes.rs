@@ -192,7 +192,7 @@ fn each_no_that_was_told_outlasts_a_loss_and_then_its_folder() {
             send(key, options).assert_fails_with("accepted a loss");
         }
     }
-    // No file and no block has that rejection (docs/promises.md).
+    // No file and no block has that rejection (docs/spec/promises.md).
     send("UNTOLD", "").json(0);
     folder.assert_balance("new.key", 501);
 }

@@ -1,4 +1,4 @@
-//! The rules of `docs/ledger.md`, tested through the ledger's public interface.
+//! The rules of `docs/spec/ledger.md`, tested through the ledger's public interface.
 
 mod books;
 mod checkpoints;

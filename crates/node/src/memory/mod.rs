@@ -261,7 +261,7 @@ mod tests {
         assert!(bound_after(120) < before.bound_bytes);
     }
 
-    /// docs/ledger.md has what each of these takes.
+    /// docs/spec/ledger.md has what each of these takes.
     #[test]
     fn every_wallet_may_have_settings_and_every_transfer_may_change_some() {
         let genesis = TestNetwork::new(100).genesis;

@@ -1,7 +1,7 @@
 //! The voting rules, S0 to S3 and S6, as decisions about block names alone.
 //!
 //! This is all that P1 rests on, and it is the code that the model checker
-//! explores. The argument is in `docs/ordering.md`.
+//! explores. The argument is in `docs/spec/ordering.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{BlockDigest, BlockRef, CommitVote, Rank, Round, Vote};

@@ -1,5 +1,5 @@
 //! The ordering protocol, tried on small networks in virtual time.
-//! Each test is a short script, and cites the rule of `docs/ordering.md` that it holds.
+//! Each test is a short script, and cites the rule of `docs/spec/ordering.md` that it holds.
 
 mod backlogs;
 mod backoff;

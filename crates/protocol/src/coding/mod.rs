@@ -4,7 +4,7 @@
 //! honest members of any quorum are dealt that many. So the log only has to keep one thing true:
 //! a quorum of the committee in force has declared its pieces of every coded chunk.
 //!
-//! [`Duty`] is all that a validator needs to know. The rules are X1 to X6 in `docs/coding.md`.
+//! [`Duty`] is all that a validator needs to know. The rules are X1 to X6 in `docs/spec/coding.md`.
 
 mod deal;
 mod duty;

@@ -111,7 +111,7 @@ fn describe_parameters(new: &Parameters, old: Option<&Parameters>) -> Vec<String
     let codes = |it: &Parameters| it.added.contains_key(&AddedParameter::CodeAfterMs);
     let warning = (codes(new) && !old.is_some_and(codes)).then(|| {
         "Every member will delete its copy of older history, and keep only pieces. \
-         This cannot be undone: see docs/coding.md."
+         This cannot be undone: see docs/spec/coding.md."
             .into()
     });
     let is_reset = |it: &AddedParameter| {

@@ -1,6 +1,6 @@
 //! Pins the bytes that clients depend on. `docs/vectors.json` is what other
 //! implementations test against, so a change here breaks them all. If that is
-//! meant, run this test with `UPDATE_VECTORS=1` and revise `docs/formats.md`.
+//! meant, run this test with `UPDATE_VECTORS=1` and revise `docs/spec/formats.md`.
 
 mod anchors;
 mod blocks;

@@ -1,4 +1,4 @@
-//! Losses that no validator can prevent, and what it then says. `docs/promises.md` has the proofs.
+//! Losses that no validator can prevent, and what it then says. `docs/spec/promises.md` has the proofs.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! The end of an epoch (H1 to H9 in `docs/epochs.md`).
+//! The end of an epoch (H1 to H9 in `docs/spec/epochs.md`).
 //!
 //! ```text
 //! last block executed and synced ─► share ─► a quorum's shares ─┐

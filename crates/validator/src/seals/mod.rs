@@ -1,4 +1,4 @@
-//! Gathering a quorum's signatures on the seal of each cut (Z2 to Z4 in `docs/epochs.md`).
+//! Gathering a quorum's signatures on the seal of each cut (Z2 to Z4 in `docs/spec/epochs.md`).
 //!
 //! A member signs a cut's seal once the cut is synced, and sends its share to everyone. Whoever
 //! still lacks a quorum a little later asks. A seal covers all cuts before it, so only the newest

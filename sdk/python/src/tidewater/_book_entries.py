@@ -1,4 +1,4 @@
-"""The entries of a wallet's book, and the chain of hashes over them (docs/formats.md)."""
+"""The entries of a wallet's book, and the chain of hashes over them (docs/spec/formats.md)."""
 
 import struct
 from collections.abc import Iterable

@@ -1,4 +1,4 @@
-"""The pieces of Borsh that a client needs (docs/formats.md). Each checks its input."""
+"""The pieces of Borsh that a client needs (docs/spec/formats.md). Each checks its input."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager

@@ -1,7 +1,7 @@
 """An account's transfers up to a confirmed balance, proven complete.
 
 Two confirmed balances say how many transfers lie between them. So many distinct ones, each with
-its receipt, must be all of them (docs/api.md).
+its receipt, must be all of them (docs/spec/api.md).
 """
 
 from collections.abc import Callable

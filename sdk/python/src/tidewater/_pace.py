@@ -1,4 +1,4 @@
-"""Keeps a liar that sends true records slowly from setting the pace (docs/api.md)."""
+"""Keeps a liar that sends true records slowly from setting the pace (docs/spec/api.md)."""
 
 import math
 import threading

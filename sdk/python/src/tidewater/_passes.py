@@ -1,4 +1,4 @@
-"""The passes that a client shows when it reads (docs/api.md)."""
+"""The passes that a client shows when it reads (docs/spec/api.md)."""
 
 import re
 import threading
@@ -35,7 +35,7 @@ _GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
 
 
 def bind(whole: bytes, network: bytes, audience: bytes) -> bytes:
-    """A pass in the form that only the validator with this voting key takes (docs/formats.md)."""
+    """A pass that only the validator with this voting key takes (docs/spec/formats.md)."""
 
     def number(digits: bytes) -> int:
         return int.from_bytes(digits, "little")

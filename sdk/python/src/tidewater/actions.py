@@ -1,4 +1,4 @@
-"""What an order can do, and the bytes of each (docs/formats.md)."""
+"""What an order can do, and the bytes of each (docs/spec/formats.md)."""
 
 from dataclasses import dataclass, replace
 from typing import NamedTuple, Self

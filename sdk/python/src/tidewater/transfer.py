@@ -1,4 +1,4 @@
-"""Orders, and the layouts of a transfer's bytes (docs/formats.md)."""
+"""Orders, and the layouts of a transfer's bytes (docs/spec/formats.md)."""
 
 import re
 import secrets

@@ -1,4 +1,4 @@
-//! X2 to X5 of `docs/coding.md`, one at a time.
+//! X2 to X5 of `docs/spec/coding.md`, one at a time.
 
 use tidewater_protocol::{
     AddedParameter, Cut, CutNumber, Digest, Duty, Keep, KeptPieces, PieceSet, codec,

@@ -2,7 +2,7 @@ package tidewater;
 
 import java.util.Optional;
 
-/** The bytes of each kind of action (docs/formats.md). */
+/** The bytes of each kind of action (docs/spec/formats.md). */
 final class ActionLayout {
   private static final int PAY = 0;
   private static final int CHANGE = 1;

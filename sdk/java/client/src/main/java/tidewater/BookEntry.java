@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * One line of a book (docs/formats.md): a key that a transfer has used up. Or an <em>opening</em> entry,
+ * One line of a book (docs/spec/formats.md): a key that a transfer has used up. Or an <em>opening</em> entry,
  * which stands for an account's debits from before the book.
  *
  * @param key as a UUID only because that is the smallest key for a map

@@ -7,7 +7,7 @@ import org.bouncycastle.jcajce.provider.digest.SHA512;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.bouncycastle.util.BigIntegers;
 
-/** A pass in the form that only one validator takes (docs/formats.md). */
+/** A pass in the form that only one validator takes (docs/spec/formats.md). */
 final class BoundPass {
   private static final Bytes TAG = Bytes.fromText("tidewater bound pass");
   private static final int SIZE = 32;

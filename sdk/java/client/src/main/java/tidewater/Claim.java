@@ -2,7 +2,7 @@ package tidewater;
 
 /**
  * Asks the ledger to use up a key in a wallet's book. It does so only if {@code head} is recent, and
- * no later entry has the key (docs/ledger.md).
+ * no later entry has the key (docs/spec/ledger.md).
  *
  * @param head that of the book in which the key was searched for
  */

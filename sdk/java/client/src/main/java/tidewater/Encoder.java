@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
-/** Writes the pieces of Borsh that a client needs (docs/formats.md). */
+/** Writes the pieces of Borsh that a client needs (docs/spec/formats.md). */
 final class Encoder {
   private final ByteArrayOutputStream out = new ByteArrayOutputStream(256);
 

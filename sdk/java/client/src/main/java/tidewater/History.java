@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * An account's transfers up to a confirmed balance, proven complete.
  *
  * <p>Two confirmed balances say how many transfers lie between them. So many distinct ones, each
- * with its receipt, must be all of them (docs/api.md). It gives what {@code keep} takes of each.
+ * with its receipt, must be all of them (docs/spec/api.md). It gives what {@code keep} takes of each.
  */
 final class History<T> {
   static final int PAGE_RECORDS = 100;

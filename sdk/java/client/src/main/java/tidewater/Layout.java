@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import tidewater.Order.Party;
 
-/** The layouts of a transfer's bytes (docs/formats.md). */
+/** The layouts of a transfer's bytes (docs/spec/formats.md). */
 final class Layout {
   static final int SIGNATURE_SIZE = 64;
 

@@ -81,7 +81,7 @@ public abstract sealed class NoReceiptException extends Exception {
       return Optional.ofNullable(receipt);
     }
 
-    /** One of the names in docs/api.md. */
+    /** One of the names in docs/spec/api.md. */
     public String reason() {
       return reason;
     }

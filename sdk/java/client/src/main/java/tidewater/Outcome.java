@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /**
  * What a transfer in the log did. All but {@link #APPLIED} are rejections, which moved nothing.
- * They stand in the order of their codes in docs/formats.md.
+ * They stand in the order of their codes in docs/spec/formats.md.
  */
 public enum Outcome {
   APPLIED,

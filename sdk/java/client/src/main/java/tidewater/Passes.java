@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The passes that a client shows when it reads (docs/api.md). */
+/** The passes that a client shows when it reads (docs/spec/api.md). */
 final class Passes {
   /** No account can have this id. Its balance is public, and shows the ledger's height and time. */
   static final Address NOBODY = new Address(new Bytes(new byte[32]));
