@@ -83,4 +83,4 @@ A first run on 31 real hosts had a p99 of 3.7 s, and 5a038357 had 3.4 there. **R
 - A cautious author excuses only f (D8). We first gave those places to the last batch's signers. Flapping members took them, and the starved hosts checked everything.
   We then chose by the quorum that we expected. Liars that had just stopped signing kept the starved hosts out of it for 4 s, and the p99 was 8.3 s. Excusing all slow members first is simpler than either.
 - A member that no quorum needs has its batches committed before it stores them. It then measured no delay at all, and passed for quick.
-- With nobody slow, the change by itself lowered the share of distinct transfers in the glut of [limits-17](../README.md#known-issues), from 0.875 to 0.861 over 24 seeds. We did not find out why. Its test failed until the new controller was added.
+- With nobody slow, the change by itself lowered the share of distinct transfers in the glut of [limits-17](../KNOWN-ISSUES.md), from 0.875 to 0.861 over 24 seeds. We did not find out why. Its test failed until the new controller was added.

@@ -88,7 +88,7 @@ We killed the leader after 25 s. A real network [may no longer set](../docs/spec
 | measured | 2.3 s | 4.8 s; about 3.7 s without the crash | 0.20 |
 
 The longest gap between receipts was 2.6 s. An earlier version [stopped for 49 s](bugs/register.md#open-300-validators-on-starved-hosts-stopped-giving-receipts) on hosts that gave each validator a quarter of a core.
-We have not tried such real hosts again. Simulated ones of half a core still fail ([campaign-4](../README.md#known-issues)).
+We have not tried such real hosts again. Simulated ones of half a core still fail ([campaign-4](../KNOWN-ISSUES.md)).
 
 ## Autobahn and Bullshark
 

@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: how it showed, its cause, the fix, the test and the cost. The README's [known issues](../../README.md#known-issues) say which are still open.
+One entry for each bug: how it showed, its cause, the fix, the test and the cost. The README's [known issues](../../KNOWN-ISSUES.md) say which are still open.
 
 - [The register of the bugs that the fault tests found first](register.md)
 - [The known issues at 0ee91255, in full](known-at-0ee91255.md)

@@ -1,6 +1,6 @@
 # The known issues at 0ee91255
 
-The README now gives one short line for each bug that is [still open](../../README.md#known-issues). These were the full lines, with their figures and tests.
+The README now gives one short line for each bug that is [still open](../../KNOWN-ISSUES.md). These were the full lines, with their figures and tests.
 
 - **limits-11** (lost data): No validator can know of damage to its disk or archive that came after its last read, so it calls its history whole until the next. That read comes within `scrub.max_age_s`, 30 days by default, or else it is no longer whole. [Only a sample is read sooner](../../docs/spec/ledger.md#damage-and-a-full-disk): at a start, and then about every 20 minutes. History is lost only if every copy of it goes in that time. Test: `c7_a_validator_is_not_whole_while_it_lacks_what_nothing_has_read_yet`.
 - **storage-66** (lost data): An archive without conditional puts or hard links cannot refuse a name that is taken. Only there can an object be replaced: by a copy of the same data folder that runs at once, or by a restored one to which the store denies that object twice. And a storage server may lose sight of its own disk for just two requests, but give its stamp before, between and after them. A sound segment can then be given up, or be left under that server's mount point. The validator fetches what it then misses from its peers, so history is lost only if that strikes every copy. [The fixes that we tried did more harm](storage-66-looking-and-storing-are-two-steps.md#what-is-left). Tests: `w13_not_even_in_a_store_that_cannot_refuse_a_name`, `w13_not_even_if_it_cannot_refuse_a_name_either`, `w11_nor_does_such_a_store_have_a_segment_given_up`, `w6_nor_does_a_segment_leave_for_a_mount_that_is_away_for_just_its_put_and_its_read`.

@@ -1,7 +1,7 @@
 # The register of bugs
 
 This page records the bugs that tests, reviews and users have found, with their causes and how to reproduce them. Those that were open when it was last revised come first.
-The README's [known issues](../../README.md#known-issues) are the full list of what is open. Targets of speed that we miss are in [performance](../../docs/performance.md).
+The README's [known issues](../../KNOWN-ISSUES.md) are the full list of what is open. Targets of speed that we miss are in [performance](../../docs/performance.md).
 
 | open bug | effect | seen with |
 |---|---|---|
