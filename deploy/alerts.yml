@@ -19,7 +19,7 @@ groups:
         annotations:
           summary: "The validator refuses transfers."
           description: >-
-            Ask `/ready` why. For `forgot`, see the mark (docs/operations.md). `starting` or `behind` with a
+            Ask `/ready` why. For `forgot`, see the mark (docs/recovery.md). `starting` or `behind` with a
             falling `tidewater_execution_age_seconds` is catching up: wait. If the age rises, see whether
             peers are up, and whether CPU, disk or network is at its limit.
 
@@ -213,7 +213,7 @@ groups:
         annotations:
           summary: "Memory is within a tenth of its bound."
           description: >-
-            See what the bound leaves out (docs/sizing.md). Raise `resources.memory_mib`.
+            See what the bound leaves out (docs/spec/memory.md). Raise `resources.memory_mib`.
 
       - alert: TidewaterMemoryTooLow
         expr: sum without (part) (tidewater_memory_plan_bytes) > tidewater_memory_bound_bytes

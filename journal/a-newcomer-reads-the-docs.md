@@ -9,7 +9,7 @@ A reader in the role of a bank's engineer found the guide and the ceremony clear
 |---|---|
 | The README gave the design before it said who the project is for. | It opens with the purpose, the two commands and the one comparison that we have measured. |
 | I met "door", "stranger", "share", "parcel", "whole" and "acked" before any definition. "Statement", "seed", "checker", "order" and "ready" each mean two things. | [A glossary](../docs/glossary.md), which also maps the field's terms to ours. "Journal" meant both this folder and the ledger's undo log, so the pages now say undo log. |
-| The architecture said that blocks execute after the commit, and that f+1 signatures make a receipt. The protocol said otherwise, and the code agreed with the protocol. | New steps and [a picture](../docs/architecture.md#one-transfers-way). The ledger's page, the audit's and the operator's had the same old claim. |
+| The architecture said that blocks execute after the commit, and that f+1 signatures make a receipt. The protocol said otherwise, and the code agreed with the protocol. | New steps and [a picture](../docs/spec/architecture.md#one-transfers-way). The ledger's page, the audit's and the operator's had the same old claim. |
 | The promises said "the committee is fixed", two pages away from the guide to changing it. One test that they cited had been renamed. | The assumptions now cover epochs and retired keys. |
 | "E3" was a rule of the ledger and a rule of clients. "D7" belonged to dissemination and to storage. The ledger had two rules E16. | Clients' rules are K1 to K5, storage's are W1 to W9, and the second E16 is E20. [One table](../docs/spec/protocol.md) lists all the letters. |
 | The operator's guide told the *other* members to edit a file when one moves. Governance has a procedure for that. | It points to the procedure. |
@@ -38,7 +38,7 @@ Every command that the pages give did what they say. The trouble was in what no 
 | where I stumbled | what I did |
 |---|---|
 | The table of memory was out of date. It gave 4,758 to 7,406 MiB for 100 validators, and a real validator asked for 5,300 to 7,992. The archive's 448 MiB were missing. | New figures, read from `tidewater_memory_plan_bytes`. No test pins them, so they can drift again. |
-| The threat model says to start a wiped validator with `trusted_handovers`. The steps for a wipe did not, and no page named the file. | [The steps](../docs/operations.md#wiping-a-validator) do now. |
+| The threat model says to start a wiped validator with `trusted_handovers`. The steps for a wipe did not, and no page named the file. | [The steps](../docs/recovery.md#wiping-a-validator) do now. |
 | "Change its rates and intervals" linked to a section that has neither. No page gave the parameters' defaults or ranges. | [A table](../docs/spec/amendments.md#parameters). |
 | A wiped validator called itself whole, while the audit said that 47 of 60 results were "not signed here". The page promised every signature since genesis. | The code was right (H8), and the page now says what it does. |
 | A validator whose keys had been replaced logged `received fatal alert: UnknownCA`, though Tidewater has no certificate authority. | It says that the peer does not accept its key. It still says so about once a second for each peer. |

@@ -4,7 +4,7 @@ The README now gives one short line for each bug that is [still open](../../KNOW
 
 - **limits-11** (lost data): No validator can know of damage to its disk or archive that came after its last read, so it calls its history whole until the next. That read comes within `scrub.max_age_s`, 30 days by default, or else it is no longer whole. [Only a sample is read sooner](../../docs/spec/ledger.md#damage-and-a-full-disk): at a start, and then about every 20 minutes. History is lost only if every copy of it goes in that time. Test: `c7_a_validator_is_not_whole_while_it_lacks_what_nothing_has_read_yet`.
 - **storage-66** (lost data): An archive without conditional puts or hard links cannot refuse a name that is taken. Only there can an object be replaced: by a copy of the same data folder that runs at once, or by a restored one to which the store denies that object twice. And a storage server may lose sight of its own disk for just two requests, but give its stamp before, between and after them. A sound segment can then be given up, or be left under that server's mount point. The validator fetches what it then misses from its peers, so history is lost only if that strikes every copy. [The fixes that we tried did more harm](storage-66-looking-and-storing-are-two-steps.md#what-is-left). Tests: `w13_not_even_in_a_store_that_cannot_refuse_a_name`, `w13_not_even_if_it_cannot_refuse_a_name_either`, `w11_nor_does_such_a_store_have_a_segment_given_up`, `w6_nor_does_a_segment_leave_for_a_mount_that_is_away_for_just_its_put_and_its_read`.
-- **epochs-1** (wrong answer): More than f validators of one epoch, past or present, are restored from images of their whole disks, [marks](../../docs/operations.md#the-mark) included, or go back to former machines that have kept their marks, and start out of the others' reach. They can fork the log, and give a receipt for money that is already spent. [No rule in a validator can prevent that](../../docs/spec/ordering.md#safety). Wiping or restoring the data folder is safe. So is restoring the mark's file from a backup, with [three exceptions](../../docs/spec/ordering.md#safety). Tests: `a_quorum_of_founders_whose_whole_machines_are_rolled_back_does_not_revive_its_epoch`, `s10_so_is_one_from_just_before_a_crash`, `s10_so_is_that_of_the_ceremony_beside_an_empty_folder`, `s10_so_is_one_on_a_file_system_without_times_of_creation`.
+- **epochs-1** (wrong answer): More than f validators of one epoch, past or present, are restored from images of their whole disks, [marks](../../docs/recovery.md#the-mark) included, or go back to former machines that have kept their marks, and start out of the others' reach. They can fork the log, and give a receipt for money that is already spent. [No rule in a validator can prevent that](../../docs/spec/ordering.md#safety). Wiping or restoring the data folder is safe. So is restoring the mark's file from a backup, with [three exceptions](../../docs/spec/ordering.md#safety). Tests: `a_quorum_of_founders_whose_whole_machines_are_rolled_back_does_not_revive_its_epoch`, `s10_so_is_one_from_just_before_a_crash`, `s10_so_is_that_of_the_ceremony_beside_an_empty_folder`, `s10_so_is_one_on_a_file_system_without_times_of_creation`.
 - **outages-10** (halt): A quorum can still date blocks in the future: if it starts with clocks that are less than a day ahead, or if they stay ahead for a quarter of their error. Block time cannot go back, so it then runs at half speed for twice the error, or with a liar's help at up to three quarters for four times the error. Payments through the SDKs and the command go on, but receipts show that time, and timeouts take twice as long. A client that dates its transfers by its own clock alone cannot pay meanwhile. Test: `p6_a_deadline_by_the_true_time_is_met_after_blocks_were_dated_an_hour_ahead`.
 - **outages-15** (halt): The ledger is ahead of the clocks (outages-10), only a quorum runs, and one of them comes back after a reboot, on another machine, with its clock set anew or with an empty disk. It cannot tell how far the others' time has run on, so they restart themselves once to share its time. The first receipt can then take over 10 s. Test: `t7_nor_for_one_that_comes_back_without_its_note`.
 - **outages-11** (halt): A network that was down for over a day cannot tell that from a wrong date, which would stay on its receipts for good. So it waits until f+1 operators [confirm the date](../../docs/operations.md), or for a quarter of the outage. Test: `p6_receipts_resume_unattended_after_an_outage_of_two_days`.

@@ -42,7 +42,7 @@ def test_every_command_of_the_guide(localnet: Localnet) -> None:
         "900.00 USD on hold",
         "credit of 900.00 USD: REMIT-2",
         "3850.00,closing balance",
-        "USD was in circulation",
+        "4000600.00 USD was in circulation",
         "applied  200",
     ]:
         assert expected in printed

@@ -2,7 +2,7 @@
 //!
 //! With genesis it is enough to audit the history, and to rebuild the validator. A name says what
 //! the object holds, so two processes that use one name store the same thing. Nothing is believed
-//! because it is here. `docs/archive.md` lists the names.
+//! because it is here. `docs/spec/archive.md` lists the names.
 
 mod archiver;
 mod checking;
