@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /**
  * The fields that a message may have. Each is obeyed, or is harmless: it says nothing of whether,
- * when, how much or whom to pay. Any other is refused. docs/iso20022.md says which is which.
+ * when, how much or whom to pay. Any other is refused. docs/spec/iso20022.md says which is which.
  * One list serves all versions, which agree in the order of the fields that they share.
  */
 final class Fields {
