@@ -47,6 +47,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Showing operators a slow member](seeing-a-slow-member.md)
 - [Spreading the work of a cut](spreading-a-cut.md)
 - [Where a newcomer stumbled in the documents](a-newcomer-reads-the-docs.md)
+- [A manual, and a specification](a-manual-and-a-specification.md)
 
 ## Dissemination
 
