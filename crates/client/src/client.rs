@@ -6,13 +6,14 @@ use tidewater_protocol::{
     Currency, Receipt, Reference, Transfer, TransferOrder, ValidatorIndex, Verified, WalletId,
 };
 
-use crate::driver::{self, Gauges, Orders};
-use crate::lane::Lane;
-use crate::roster::Directory;
-use crate::waits::TURN;
+use crate::reads::waits::TURN;
+use crate::submit::driver::{self, Gauges, Orders};
+use crate::submit::lane::Lane;
+use crate::submit::pipeline;
+use crate::transport::roster::Directory;
 use crate::{
     ClientConfig, Completions, ConfigError, Counters, Failure, FullId, Network, ReadError, Reason,
-    Refusal, SubmitError, Submitter, Validator, pipeline,
+    Refusal, SubmitError, Submitter, Validator,
 };
 
 /// A connection to a whole network. Clones share everything, including what

@@ -28,64 +28,41 @@
 mod book;
 mod client;
 mod config;
-mod connection;
-mod detour;
 pub mod dispatch;
-mod dissent;
-mod driver;
 mod durable;
 mod error;
-mod finality;
-mod full_id;
-pub mod hold_life;
-mod holds;
-mod lane;
-mod ledger_clock;
-mod lifetime;
-mod link;
-mod lookups;
-mod network;
-mod orders;
+mod keys;
 mod outbox;
-mod owed;
-mod passes;
-mod pipeline;
-mod proof;
 mod reads;
-mod refresh;
-mod roster;
-mod saved_handovers;
-pub mod sent_ids;
-mod signer;
-mod signer_command;
-mod statement;
-mod statement_stream;
-mod validator;
-mod waits;
+mod submit;
+mod transport;
+mod trust;
 
 pub use book::{Book, Search};
 pub use client::Client;
 pub use config::{ClientConfig, Endpoint};
 pub use durable::sync_name;
 pub use error::{ConfigError, Failure, ReadError, SubmitError};
-pub use full_id::FullId;
-pub use holds::Hold;
-pub use network::{Network, Trust};
-pub use orders::{unsigned, with_keys, with_reference};
+pub use keys::signer::{SignError, Signer};
 pub use outbox::{EarlierOrder, Outbox, OutboxAnswer, OutboxError, Scope, Stored, Used};
-pub use pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
-pub use proof::{Proof, ProofError, Proven};
+pub use reads::statement::{AccountStatement, StatementLine, harmless_cell};
 pub use reads::{
     Bookmark, Checkpoint, Findings, Follower, NotInLog, Resolution, StatementEvidence, Stretch,
     Survey, WalletFollower, WalletsFollower,
 };
-pub use refresh::MAX_AGE as MAX_HANDOVER_DELAY;
-pub use saved_handovers::{Forgery, SavedHandovers};
-pub use signer::{SignError, Signer};
-pub use statement::{AccountStatement, StatementLine, harmless_cell};
+pub use submit::full_id::FullId;
+pub use submit::hold_life;
+pub use submit::holds::Hold;
+pub use submit::orders::{unsigned, with_keys, with_reference};
+pub use submit::pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
+pub use submit::sent_ids;
 pub use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
     Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, SurveyAnswer,
     SurveyQuery, Surveyed,
 };
-pub use validator::Validator;
+pub use transport::validator::Validator;
+pub use trust::network::{Network, Trust};
+pub use trust::proof::{Proof, ProofError, Proven};
+pub use trust::refresh::MAX_AGE as MAX_HANDOVER_DELAY;
+pub use trust::saved_handovers::{Forgery, SavedHandovers};

@@ -11,52 +11,37 @@
 //! - A wrong file, folder or port is one clear error, before anything is written.
 //! - If one thread fails, all stop. Stopping at any moment is safe, however it comes about.
 
-mod accepted_loss;
 mod admin;
-mod admission;
 mod archiving;
-mod attendance;
-mod backend;
-mod chain_tag;
+mod clients;
 mod clock;
-mod console;
 mod error;
-mod evidence;
-mod history;
 mod hooks;
-mod incomplete;
-mod logging;
-mod loss;
-mod loss_inquiry;
 mod mailboxes;
-mod members;
 mod memory;
 mod metrics;
 mod node;
 mod parts;
+mod peers;
 mod ports;
 mod process;
-mod queries;
 mod queues;
-mod readiness;
-mod reception;
-mod roster;
-mod service;
+mod recovery;
 mod setup;
 mod signer;
 mod stopped;
 mod threads;
-mod turn_file;
-mod wholeness;
 
 pub use clock::{SteadyClock, WallClock};
 pub use error::NodeError;
 pub use hooks::{Hooks, Wrap, WrapLedger, WrapMachine};
-pub use loss::{accept_loss, accept_loss_and_drop_incomplete, accept_loss_without, begin_mark};
 pub use memory::MemoryPlan;
 pub use node::Node;
+pub use process::service::{Warnings, run_service};
 pub use process::{allow_huge_pages, run, run_signer};
-pub use service::{Warnings, run_service};
+pub use recovery::loss::{
+    accept_loss, accept_loss_and_drop_incomplete, accept_loss_without, begin_mark,
+};
 pub use setup::{
     AdminConfig, Custody, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig,
     PeersConfig, Resources, ScrubConfig, SignerConfig, Site, SnapshotsConfig, ValidatorKeys,

@@ -14,20 +14,20 @@ use tidewater_validator::{Contact, Input, Readiness};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
-use crate::admission::AdmissionDriver;
+use crate::admin::turn_file::TurnFile;
 use crate::archiving::Archiving;
-use crate::backend::NodeBackend;
+use crate::clients::admission::AdmissionDriver;
+use crate::clients::backend::NodeBackend;
+use crate::clients::queries::{Progress, Queries};
 use crate::clock::Clock;
-use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
 use crate::parts::{Parts, guests_of};
+use crate::peers::evidence::EvidenceLocker;
+use crate::peers::roster::Rosters;
 use crate::ports::Ports;
-use crate::queries::{Progress, Queries};
-use crate::roster::Rosters;
 use crate::setup::{Custody, Identity, newest_trusted_handover, store_trusted_handovers};
 use crate::signer::Signer;
 use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
-use crate::turn_file::TurnFile;
 use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, WrapMachine, admin};
 
 /// How often a stop looks whether it may go on.

@@ -10,19 +10,19 @@ use tidewater_storage::Store;
 use tidewater_validator::{HistoryStatus, Release};
 use tokio::sync::watch;
 
-use crate::admission::AdmissionDriver;
+use crate::admin::turn_file::TurnFile;
 use crate::archiving::Archiving;
-use crate::chain_tag::ChainTag;
+use crate::clients::admission::AdmissionDriver;
+use crate::clients::queries::Queries;
 use crate::clock::Clock;
-use crate::evidence::EvidenceLocker;
 use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
+use crate::peers::chain_tag::ChainTag;
+use crate::peers::evidence::EvidenceLocker;
+use crate::peers::roster::Rosters;
 use crate::ports::max_client_connections;
-use crate::queries::Queries;
-use crate::roster::Rosters;
 use crate::setup::{Identity, Seat};
 use crate::signer::Signer;
-use crate::turn_file::TurnFile;
 use crate::{MemoryPlan, NodeError};
 
 /// None of the protocol's state is here: the core thread alone owns that.

@@ -11,9 +11,9 @@ use tidewater_signer::{Link, Queue, Reply, Request, Status, Step};
 use tidewater_validator::{Contact, Input, Unsigned};
 
 use crate::NodeError;
-use crate::accepted_loss::LateRecall;
 use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
+use crate::recovery::accepted_loss::LateRecall;
 use crate::setup::{Custody, Seat};
 
 /// About what a signature takes on the signer's threads, which may share this machine.

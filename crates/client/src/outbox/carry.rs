@@ -17,7 +17,7 @@ use super::used::{CARRIED, Used};
 use super::wallet::Wallet;
 use super::{EarlierOrder, Outbox, OutboxAnswer, OutboxError, Scope};
 use crate::book::blocking;
-use crate::waits::POLL_INTERVAL;
+use crate::reads::waits::POLL_INTERVAL;
 use crate::{Search, Signer};
 
 /// So many orders are asked about at once, within a stranger's limits.

@@ -8,6 +8,8 @@
 mod carry;
 mod earlier;
 mod error;
+pub(crate) mod finality;
+pub(crate) mod lifetime;
 mod request;
 mod search;
 mod told;

@@ -9,7 +9,7 @@ use tidewater_protocol::{Head, Order, Receipt, Reference, Transfer, Verified};
 use super::used::Used;
 use super::wallet::{Kept, Wallet};
 use super::{Outbox, OutboxError};
-use crate::waits::POLL_INTERVAL;
+use crate::reads::waits::POLL_INTERVAL;
 use crate::{Client, Search};
 
 /// So many books catch up at once for one search.

@@ -13,9 +13,9 @@ use tidewater_rpc::{BalanceQuery, HoldQuery, SettingsQuery};
 
 use super::confirmed;
 use super::hedged::HedgedRead;
-use crate::connection::with_retries;
-use crate::roster::Roster;
-use crate::statement::MAX_AGE;
+use crate::reads::statement::MAX_AGE;
+use crate::transport::connection::with_retries;
+use crate::transport::roster::Roster;
 use crate::{Client, Hold, ReadError, Validator};
 
 impl Client {

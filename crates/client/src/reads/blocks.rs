@@ -10,7 +10,7 @@ use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
 use tidewater_rpc::BalanceQuery;
 
 use super::accounts::confirm_balance;
-use crate::roster::Roster;
+use crate::transport::roster::Roster;
 use crate::{Client, ReadError};
 
 /// So many blocks are asked about at once, within a stranger's limits.

@@ -12,9 +12,9 @@ use tidewater_rpc::{BookEntriesQuery, BookQuery, LogRecord, Origin, RecordsQuery
 use super::Start;
 use super::accounts::{check_age, confirm};
 use super::race::race;
-use crate::connection::with_retries;
 use crate::error::expect;
-use crate::roster::Roster;
+use crate::transport::connection::with_retries;
+use crate::transport::roster::Roster;
 use crate::{Client, ReadError, Validator};
 
 /// The most that a page of a statement has.

@@ -11,8 +11,8 @@ use tidewater_rpc::LogRecord;
 
 use super::rotation::Rotation;
 use crate::error::Denials;
-use crate::validator::Pages;
-use crate::waits::{LONG_SILENCE, RETRY_DELAY};
+use crate::reads::waits::{LONG_SILENCE, RETRY_DELAY};
+use crate::transport::validator::Pages;
 use crate::{Client, ReadError, Validator};
 
 /// A record that is this old when it comes is late. A validator's pace is judged each time that it

@@ -6,8 +6,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_protocol::Governance;
 
-use crate::roster::Roster;
-use crate::waits::HEDGE_DELAY;
+use crate::reads::waits::HEDGE_DELAY;
+use crate::transport::roster::Roster;
 use crate::{Client, ReadError};
 
 /// How often to ask, since the state can change while the validators are being asked.

@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::Denials;
-use crate::waits::HEDGE_DELAY;
+use crate::reads::waits::HEDGE_DELAY;
 use crate::{ReadError, Validator};
 
 pub(super) struct HedgedRead<'a, Ask, Asking> {

@@ -13,10 +13,10 @@ use tidewater_rpc::{BalanceQuery, LogRecord, MAX_PAGE_RECORDS, StatementQuery};
 
 use super::accounts::{confirm_balance, confirm_closing_height, confirm_count};
 use super::race::race;
-use crate::connection::with_retries;
 use crate::error::expect;
-use crate::roster::Roster;
-use crate::statement::proven_until;
+use crate::reads::statement::proven_until;
+use crate::transport::connection::with_retries;
+use crate::transport::roster::Roster;
 use crate::{AccountStatement, Client, ReadError, Validator};
 
 /// In the first page, unless more are known to be due. Each later page is twice as long, up to the most.

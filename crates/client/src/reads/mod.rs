@@ -11,7 +11,10 @@ mod hedged;
 mod history;
 mod race;
 mod rotation;
+pub(crate) mod statement;
+pub(crate) mod statement_stream;
 mod survey;
+pub(crate) mod waits;
 mod wallet_follower;
 mod wallets_follower;
 
@@ -33,9 +36,9 @@ pub(crate) use self::history::{Period, Start};
 pub use self::survey::{Findings, Survey};
 pub use self::wallet_follower::WalletFollower;
 pub use self::wallets_follower::{Stretch, WalletsFollower};
-use crate::connection::with_retries;
-use crate::roster::Roster;
-use crate::waits::POLL_INTERVAL;
+use crate::reads::waits::POLL_INTERVAL;
+use crate::transport::connection::with_retries;
+use crate::transport::roster::Roster;
 use crate::{Client, FullId, ReadError, SubmitError, Validator, sent_ids};
 
 /// So many reads of one task are under way at once, within a stranger's limits.
@@ -187,7 +190,7 @@ impl Client {
 /// A follower that cannot report an error goes on once that has been mended, as with a valid pass.
 async fn wait_for_a_cure(error: &ReadError) {
     tracing::warn!(%error, "cannot follow");
-    tokio::time::sleep(crate::connection::CONNECT_TIMEOUT).await;
+    tokio::time::sleep(crate::transport::connection::CONNECT_TIMEOUT).await;
 }
 
 /// The first answer that has anything, or `None` once a quorum has said that the log ends before it.

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 
-use crate::roster::{Directory, Roster};
-use crate::waits::TURN;
+use crate::reads::waits::TURN;
+use crate::transport::roster::{Directory, Roster};
 use crate::{ReadError, Validator};
 
 /// No more counts as verifying, since a liar can keep the client decoding what it then throws away.

@@ -13,10 +13,10 @@ use tidewater_rpc::{MAX_SURVEYED_WALLETS, SurveyAnswer, SurveyQuery, Surveyed};
 
 use super::accounts::{check_age, confirm};
 use super::hedged::HedgedRead;
-use crate::connection::with_retries;
 use crate::error::expect;
-use crate::roster::Roster;
-use crate::waits::POLL_INTERVAL;
+use crate::reads::waits::POLL_INTERVAL;
+use crate::transport::connection::with_retries;
+use crate::transport::roster::Roster;
 use crate::{Client, ReadError, Validator};
 
 /// For so long one validator is believed that nothing has changed.

@@ -6,7 +6,7 @@ use tidewater_protocol::{Balance, Currency, WalletId};
 use tidewater_rpc::LogRecord;
 
 use super::{Checkpoint, Start};
-use crate::waits::{LONG_SILENCE, POLL_INTERVAL};
+use crate::reads::waits::{LONG_SILENCE, POLL_INTERVAL};
 use crate::{Client, ReadError};
 
 impl Client {

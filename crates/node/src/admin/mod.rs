@@ -1,9 +1,15 @@
 //! The operator's endpoints, on a port of their own. All only read, except that one can take a
 //! turn at maintenance. That, and whatever shows a wallet or a transfer, takes a [login].
 
+pub(crate) mod attendance;
+pub(crate) mod console;
 pub(crate) mod login;
+pub(crate) mod members;
+pub(crate) mod readiness;
 mod server;
+pub(crate) mod turn_file;
 mod turns;
+pub(crate) mod wholeness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,11 +29,10 @@ use tokio::sync::Mutex;
 
 use self::login::Login;
 pub(crate) use self::server::{start, telling_of_a_replay};
-use crate::backend::NodeBackend;
+use crate::admin::wholeness::Wholeness;
+use crate::clients::backend::NodeBackend;
 use crate::metrics::Readings;
 use crate::parts::Parts;
-use crate::wholeness::Wholeness;
-use crate::{console, readiness};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

@@ -27,7 +27,7 @@ pub(crate) struct Mailboxes {
     pub(crate) executions: Fifo<(Epoch, Assignment)>,
     pub(crate) reads: Mailbox<Reads>,
     /// What a message must end with, to reach the core.
-    pub(crate) chain_tag: parking_lot::RwLock<crate::chain_tag::ChainTag>,
+    pub(crate) chain_tag: parking_lot::RwLock<crate::peers::chain_tag::ChainTag>,
     /// Never filled: threads that work by the clock sleep on it, to be woken by a stop.
     rest: Fifo<()>,
 }

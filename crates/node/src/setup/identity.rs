@@ -16,8 +16,8 @@ use super::files::{FileError, InFile, parse_file};
 use super::keyring::Keyring;
 use super::{Custody, NodeConfig, ValidatorKeys};
 use crate::NodeError;
-use crate::accepted_loss::{AcceptedLoss, Archived, LateRecall};
-use crate::loss::{highest_rank, newest_date};
+use crate::recovery::accepted_loss::{AcceptedLoss, Archived, LateRecall};
+use crate::recovery::loss::{highest_rank, newest_date};
 
 /// Genesis and this validator's keys, which last through every epoch.
 pub(crate) struct Identity {

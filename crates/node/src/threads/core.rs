@@ -14,13 +14,13 @@ use tokio::sync::watch;
 
 use super::too_old::Mute;
 use super::{Stop, TooOld, peers};
-use crate::loss_inquiry::LossInquiry;
+use crate::admin::members::Members;
+use crate::clients::queries::Progress;
 use crate::mailboxes::{Arrival, Hold};
-use crate::members::Members;
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
-use crate::queries::Progress;
-use crate::reception::Listener;
+use crate::recovery::loss_inquiry::LossInquiry;
+use crate::recovery::reception::Listener;
 use crate::setup::Seat;
 use crate::{MemoryPlan, NodeError, WrapMachine};
 

@@ -9,10 +9,10 @@ use tidewater_scheduler::Priority;
 use tidewater_validator::{Input, Message};
 
 use super::gathering;
-use crate::chain_tag::ChainTag;
 use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
 use crate::parts::Parts;
+use crate::peers::chain_tag::ChainTag;
 use crate::setup::Seat;
 use crate::{NodeError, PeersConfig};
 

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{GovernanceError, unworkable};
 use super::proof::{Applicant, Document, Ed25519Signature};
+use crate::network::added_parameters;
 use crate::{
     AddedParameter, Configuration, CurrencyRules, Digest, Parameters, PublicKey, Timestamp,
-    WalletId, added_parameters, codec,
+    WalletId, codec,
 };
 
 /// Any member can force a handover this often, and each pauses the network for up to 2 s (G5).
@@ -198,7 +199,7 @@ impl Change {
                     )));
                 }
                 let states_limit =
-                    |it: &Parameters| !crate::early::is_unstated(&it.max_new_accounts);
+                    |it: &Parameters| !crate::network::early::is_unstated(&it.max_new_accounts);
                 if states_limit(&next.parameters) && !states_limit(parameters) {
                     return Err(unworkable("max_new_accounts is missing"));
                 }
