@@ -13,7 +13,7 @@ use tidewater_storage::disk::Objects;
 use tidewater_storage::{Error, Store};
 
 use crate::NodeError;
-use crate::setup::{Identity, OpeningFile};
+use crate::identity::{Identity, OpeningFile};
 
 /// A service manager waits 30 s for a stop.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);

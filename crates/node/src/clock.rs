@@ -8,7 +8,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tidewater_protocol::{Now, Timestamp, Uptime};
 use tidewater_validator::{Action, ClockFault, ClockReading, Input, Restored, Timekeeper};
 
-use crate::setup::{Date, Seat};
+use crate::Date;
+use crate::identity::Seat;
 
 /// A source of calendar time, which may jump either way.
 pub type WallClock = Arc<dyn Fn() -> SystemTime + Send + Sync>;

@@ -44,16 +44,9 @@ pub enum NodeError {
     /// The peer links cannot start.
     #[error(transparent)]
     Links(#[from] tidewater_links::StartError),
-    /// The signer cannot be run or reached, or refuses.
-    #[error("signer: {0}")]
-    Signer(io::Error),
-    /// The voting key is still in the key file.
-    #[error(
-        "this validator has no signer, and cannot vote safely without one. Run `tidewater signer \
-         set-up`, and start that signer on another machine. If these keys have had a signer before, \
-         as after a restore, give that one's address, and never start a second"
-    )]
-    NoSigner,
+    /// The signer, or the files that lead to it.
+    #[error(transparent)]
+    Setup(#[from] tidewater_setup::SetupError),
     /// The data folder is not this validator's, or the disk has failed.
     #[error(transparent)]
     Storage(#[from] tidewater_storage::Error),

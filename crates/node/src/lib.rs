@@ -11,12 +11,12 @@
 //! - A wrong file, folder or port is one clear error, before anything is written.
 //! - If one thread fails, all stop. Stopping at any moment is safe, however it comes about.
 
-mod admin;
 mod archiving;
 mod clients;
 mod clock;
 mod error;
 mod hooks;
+mod identity;
 mod mailboxes;
 mod memory;
 mod metrics;
@@ -27,7 +27,7 @@ mod ports;
 mod process;
 mod queues;
 mod recovery;
-mod setup;
+mod reports;
 mod signer;
 mod stopped;
 mod threads;
@@ -42,9 +42,9 @@ pub use process::{allow_huge_pages, run, run_signer};
 pub use recovery::loss::{
     accept_loss, accept_loss_and_drop_incomplete, accept_loss_without, begin_mark,
 };
-pub use setup::{
-    AdminConfig, Custody, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig,
-    PeersConfig, Resources, ScrubConfig, SignerConfig, Site, SnapshotsConfig, ValidatorKeys,
-    WaitingSigner, prepare_signer, set_up_signer,
-};
 pub use stopped::Stopped;
+pub use tidewater_setup::{
+    AdminConfig, Custody, Date, FileError, LogConfig, LogFormat, Network, NetworkPlan, NodeConfig,
+    PeersConfig, Resources, ScrubConfig, SetupError, SignerConfig, Site, SnapshotsConfig,
+    ValidatorKeys, WaitingSigner, prepare_signer, set_up_signer,
+};

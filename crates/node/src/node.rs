@@ -14,21 +14,21 @@ use tidewater_validator::{Contact, Input, Readiness};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
-use crate::admin::turn_file::TurnFile;
 use crate::archiving::Archiving;
 use crate::clients::admission::AdmissionDriver;
 use crate::clients::backend::NodeBackend;
 use crate::clients::queries::{Progress, Queries};
 use crate::clock::Clock;
+use crate::identity::{Identity, newest_trusted_handover, store_trusted_handovers};
 use crate::mailboxes::Mailboxes;
 use crate::parts::{Parts, guests_of};
 use crate::peers::evidence::EvidenceLocker;
 use crate::peers::roster::Rosters;
 use crate::ports::Ports;
-use crate::setup::{Custody, Identity, newest_trusted_handover, store_trusted_handovers};
+use crate::reports::turn_file::TurnFile;
 use crate::signer::Signer;
 use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
-use crate::{Hooks, MemoryPlan, NodeConfig, NodeError, WrapMachine, admin};
+use crate::{Custody, Hooks, MemoryPlan, NodeConfig, NodeError, WrapMachine, reports};
 
 /// How often a stop looks whether it may go on.
 const DRAIN_INTERVAL: Duration = Duration::from_millis(20);
@@ -73,7 +73,7 @@ impl Node {
         let (loss, recall) = identity.recall_loss(config, &store, &*archiving.objects, &custody)?;
         let recover = || archiving.recover(&identity, &opening, identity.undone(Some(&loss)));
         let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
-            admin::telling_of_a_replay(&ports.admin, &archiving.history, recover)?;
+            reports::telling_of_a_replay(&ports.admin, &archiving.history, recover)?;
         identity.go_by(loss, config, &store, &*archiving.objects)?;
         let seat = Arc::new(identity.seat_in(reader.epochs()));
         let guests = guests_of(&seat, &reader).len();
@@ -128,7 +128,7 @@ impl Node {
 
         let backend = (hooks.backend)(Arc::new(NodeBackend(parts.clone())), &committee, me);
         runtime.spawn(ports.api.serve(backend, std::future::pending()));
-        let admin_runtime = admin::start(ports.admin, config, &parts).map_err(NodeError::System)?;
+        let admin_runtime = reports::serve(ports.admin, config, &parts)?;
         log_start(config, &parts);
         Ok((Self { group, runtime, admin_runtime, parts }, made))
     }

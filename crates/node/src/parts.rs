@@ -10,18 +10,18 @@ use tidewater_storage::Store;
 use tidewater_validator::{HistoryStatus, Release};
 use tokio::sync::watch;
 
-use crate::admin::turn_file::TurnFile;
 use crate::archiving::Archiving;
 use crate::clients::admission::AdmissionDriver;
 use crate::clients::queries::Queries;
 use crate::clock::Clock;
+use crate::identity::{Identity, Seat};
 use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::peers::chain_tag::ChainTag;
 use crate::peers::evidence::EvidenceLocker;
 use crate::peers::roster::Rosters;
 use crate::ports::max_client_connections;
-use crate::setup::{Identity, Seat};
+use crate::reports::turn_file::TurnFile;
 use crate::signer::Signer;
 use crate::{MemoryPlan, NodeError};
 

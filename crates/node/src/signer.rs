@@ -10,11 +10,11 @@ use tidewater_protocol::{Epoch, EpochShare, Genesis, LinkKey, Share, Statement};
 use tidewater_signer::{Link, Queue, Reply, Request, Status, Step};
 use tidewater_validator::{Contact, Input, Unsigned};
 
-use crate::NodeError;
+use crate::identity::Seat;
 use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::recovery::accepted_loss::LateRecall;
-use crate::setup::{Custody, Seat};
+use crate::{Custody, NodeError};
 
 /// About what a signature takes on the signer's threads, which may share this machine.
 const SIGNATURE_CPU: Duration = Duration::from_micros(300);

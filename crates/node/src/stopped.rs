@@ -9,8 +9,8 @@ use tidewater_storage::disk::Objects;
 use tidewater_storage::{Disk, Store};
 
 use crate::archiving::Archiving;
+use crate::identity::{Identity, OpeningFile};
 use crate::node::open_store;
-use crate::setup::{Identity, OpeningFile};
 use crate::{NodeConfig, NodeError, ValidatorKeys};
 
 /// A validator that this process does not run.

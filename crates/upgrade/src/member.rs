@@ -173,7 +173,7 @@ fn finish(
         if is_first_start && conversion.has_handover() {
             begin_mark(&beside, &conversion.epochs)?;
         } else if conversion.has_handover() && !member.node.keys()[0].has_signer() {
-            return Err(NodeError::NoSigner.into());
+            return Err(NodeError::from(tidewater_node::SetupError::NoSigner).into());
         }
         if !conversion.is_finished() {
             *config = beside;

@@ -19,9 +19,9 @@ use tokio::sync::Semaphore;
 use crate::MemoryPlan;
 use crate::clients::queries::Queries;
 use crate::clock::Clock;
+use crate::identity::Seat;
 use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
-use crate::setup::Seat;
 use crate::threads::Stop;
 
 /// Most repeats are recent, and their receipts are in memory. Time spent on the disk is charged too.

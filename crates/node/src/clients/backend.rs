@@ -23,8 +23,8 @@ use tidewater_replica::{
 use tidewater_validator::Input;
 
 use crate::clients::history;
+use crate::identity::Seat;
 use crate::parts::Parts;
-use crate::setup::Seat;
 
 /// Two seconds in all: several of the validator's requests for signatures.
 const SIGNATURE_POLLS: usize = 100;

@@ -10,9 +10,9 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::NodeConfig;
-use crate::admin::members::Standing;
 use crate::clock::Clock;
 use crate::mailboxes::Mailboxes;
+use crate::reports::members::Standing;
 
 /// The core reports at least once a second, so this long without a report means that it hangs.
 const STUCK_AFTER: Duration = Duration::from_secs(10);

@@ -12,8 +12,8 @@ use tidewater_protocol::{Lane, Timestamp};
 use tidewater_validator::{Readiness, Status};
 
 use super::threads;
-use crate::admin::wholeness::Wholeness;
 use crate::parts::Parts;
+use crate::reports::wholeness::Wholeness;
 
 pub(crate) struct Readings(pub(crate) Arc<Parts>);
 

@@ -6,9 +6,9 @@ use tidewater_links::{LaneLimits, Peer, Rate, Roster};
 use tidewater_protocol::{Epoch, Genesis, Lane, LinkKey, Member, Parameters};
 
 use crate::PeersConfig;
+use crate::identity::Seat;
 use crate::memory::{LaneSizes, Sizes};
 use crate::peers::chain_tag::ChainTag;
-use crate::setup::Seat;
 
 const MIB: usize = 1 << 20;
 /// The limit on what a peer may send on the repair lane without being asked. Answers to our

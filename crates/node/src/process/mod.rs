@@ -20,7 +20,7 @@ use tidewater_signer::Server;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::process::logging::Log;
-use crate::{Hooks, LogConfig, Node, NodeConfig, NodeError};
+use crate::{Hooks, LogConfig, Node, NodeConfig, NodeError, SetupError};
 
 /// How long a validator that has failed may take to say why. Nobody may be reading.
 const LAST_WORDS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,7 +49,7 @@ pub fn run(config: &NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
 pub fn run_signer(folder: &Path, address: SocketAddr) -> Result<(), NodeError> {
     note_signals().and_then(|_| exit_on_signals(0)).map_err(NodeError::System)?;
     flush_before_abort(Log::start(&LogConfig::default())?);
-    let server = Server::open(folder, address).map_err(NodeError::Signer)?;
+    let server = Server::open(folder, address).map_err(SetupError::Signer)?;
     tracing::info!(address = %server.address(), "the signer has started");
     tell_supervisor();
     loop {

@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
 use tidewater_protocol::{Digest, Epochs, Rank, SignerSet, Timestamp};
 use tidewater_replica::Undone;
+use tidewater_setup::{InFile, parse_file, write_file};
 use tidewater_signer::{Acceptance, LeftOut, Lineage, Reply, Request};
 use tidewater_storage::disk::{Caching, Objects, create_folder};
 
-use crate::setup::{Custody, Identity, InFile, Seat, parse_file, write_file};
-use crate::{FileError, NodeConfig, NodeError};
+use crate::identity::{Identity, Seat};
+use crate::{Custody, FileError, NodeConfig, NodeError};
 
 const FILE: &str = "accepted-loss";
 /// Room for a third of the largest committee.
@@ -231,7 +232,8 @@ impl AcceptedLoss {
             acceptance: self.acceptance,
             lineage: self.lineage.clone(),
         });
-        custody.call(seat.committee.network(), &seat.keys, &request).map(drop)
+        custody.call(seat.committee.network(), &seat.keys, &request)?;
+        Ok(())
     }
 
     /// The signer's copy.

@@ -10,11 +10,11 @@ use tidewater_signer::Request;
 use tidewater_storage::{Folder, Store};
 
 use crate::archiving::Archiving;
+use crate::identity::Identity;
 use crate::node::open_store;
 use crate::recovery::accepted_loss::AcceptedLoss;
 use crate::recovery::incomplete::{drop_incomplete, voting_record};
-use crate::setup::{Custody, Identity};
-use crate::{NodeConfig, NodeError};
+use crate::{Custody, NodeConfig, NodeError, SetupError};
 
 /// Lets a stopped validator sign again from whatever its data folder holds, although it may have
 /// signed more. That can fork the log and undo acknowledged transfers.
@@ -79,7 +79,7 @@ fn reset_mark(
         custody
             .call(founders.network(), &seat.keys, &request)?
             .into_mark()
-            .map_err(NodeError::Signer)
+            .map_err(SetupError::Signer)
     };
     let held = seat.handover_hash();
     let mark = mark_after(Request::Status)?;
@@ -114,7 +114,7 @@ fn reset_mark(
         Occasion::NewProtocol => None,
     };
     if !mark.is_blank_since(anchor) && mark.loss.is_none() {
-        custody.give_up_mark()?;
+        custody.give_up_mark()?.then_some(()).ok_or(NodeError::MarkStands)?;
     }
     // This comes first, or a run that is cut short could let the validator sign without waiting.
     if let Some(accepted) = accepted {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{SignerSet, Uptime, ValidatorIndex};
 
-use crate::setup::Seat;
+use crate::identity::Seat;
 
 /// Between two questions.
 const INTERVAL: Duration = Duration::from_millis(500);

@@ -14,14 +14,14 @@ use tokio::sync::watch;
 
 use super::too_old::Mute;
 use super::{Stop, TooOld, peers};
-use crate::admin::members::Members;
 use crate::clients::queries::Progress;
+use crate::identity::Seat;
 use crate::mailboxes::{Arrival, Hold};
 use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::recovery::loss_inquiry::LossInquiry;
 use crate::recovery::reception::Listener;
-use crate::setup::Seat;
+use crate::reports::members::Members;
 use crate::{MemoryPlan, NodeError, WrapMachine};
 
 /// How stale the published status may be.

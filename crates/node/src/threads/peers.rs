@@ -9,11 +9,11 @@ use tidewater_scheduler::Priority;
 use tidewater_validator::{Input, Message};
 
 use super::gathering;
+use crate::identity::Seat;
 use crate::mailboxes::{Arrival, Mailboxes};
 use crate::metrics::Metrics;
 use crate::parts::Parts;
 use crate::peers::chain_tag::ChainTag;
-use crate::setup::Seat;
 use crate::{NodeError, PeersConfig};
 
 /// Hints cost the core thread what they save one checker. With fewer checkers than this, an author

@@ -1,39 +1,22 @@
-//! `/safe-to-stop`, which takes a turn at maintenance (C10).
+//! Taking a turn at maintenance (C10).
 
-use std::sync::Arc;
-
-use axum::extract::State;
-use axum::http::StatusCode;
+use tidewater_admin::run_blocking;
 use tidewater_ordering::LONGEST_LEAVING;
 use tidewater_protocol::{Committee, NextQuorum, SignerSet};
-use tidewater_validator::{Input, LONGEST_ATTEMPT, TIME_TO_STOP};
+use tidewater_validator::{Input, LONGEST_ATTEMPT};
 use tokio::time::timeout;
 
-use super::{Admin, run_blocking};
+use super::NodeReports;
 use crate::parts::Parts;
 
 const AMENDMENT_NEEDS_IT: &str = "the committee of the pending amendment would have no quorum";
 
-/// A `GET` takes no turn, so it is never told "safe". It gets 503 and not 405, because a script
-/// may take any other status than 503 as leave to stop.
-pub(super) async fn point_to_post() -> (StatusCode, &'static str) {
-    (StatusCode::SERVICE_UNAVAILABLE, "not safe: a GET takes no turn, so send a POST\n")
-}
-
 /// Succeeds if a quorum of other members is whole and votes, and none of those has been given a turn.
 /// Even if f of them lie, f+1 copies remain.
-pub(super) async fn safe_to_stop(State(admin): State<Arc<Admin>>) -> (StatusCode, String) {
-    let seconds = TIME_TO_STOP.as_secs();
-    match take_turn(&admin).await {
-        Ok(count) => (StatusCode::OK, format!("safe: {count}. Stop it within {seconds} s\n")),
-        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not safe: {reason}\n")),
-    }
-}
-
-async fn take_turn(admin: &Arc<Admin>) -> Result<String, String> {
-    let parts = admin.parts.clone();
+pub(super) async fn take_turn(reports: &NodeReports) -> Result<String, String> {
+    let parts = reports.backend.0.clone();
     let committee = &parts.seat().committee;
-    let next = next_quorum(admin, committee).await?;
+    let next = next_quorum(reports, committee).await?;
     let (whole, quorum) = (parts.history().whole_peers, committee.quorum());
     let count = format!("{} other members are whole, and {quorum} are needed", whole.len());
     if whole.len() < quorum {
@@ -62,7 +45,7 @@ async fn take_turn(admin: &Arc<Admin>) -> Result<String, String> {
     let mut progress = parts.queries.progress.clone();
     _ = timeout(LONGEST_LEAVING, progress.wait_for(|it| it.status.has_given_up_lead)).await;
     // From here on it declares nothing. But it may just have, for an amendment that came meanwhile.
-    if !next_quorum(admin, committee).await?.is_met_by(&staying) {
+    if !next_quorum(reports, committee).await?.is_met_by(&staying) {
         return Err(AMENDMENT_NEEDS_IT.into());
     }
     let recorded = run_blocking(move || parts.turn.on_turn(parts.clock.now().ledger)).await;
@@ -70,14 +53,14 @@ async fn take_turn(admin: &Arc<Admin>) -> Result<String, String> {
 }
 
 /// What a pending amendment needs of the others, if it counts on this validator.
-async fn next_quorum(admin: &Arc<Admin>, committee: &Committee) -> Result<NextQuorum, String> {
-    let governance = admin.clone().read(|it| it.parts.queries.reader.governance()).await;
+async fn next_quorum(reports: &NodeReports, committee: &Committee) -> Result<NextQuorum, String> {
+    let governance = reports.read(|parts| parts.queries.reader.governance()).await;
     if governance.epoch() > committee.epoch() {
         return Err("a handover is under way, so ask again".into());
     }
-    let (next, me) = (governance.next_quorum(), admin.parts.seat().me());
+    let (next, me) = (governance.next_quorum(), reports.backend.0.seat().me());
     // The amendment waits for a validator that cannot take part, and mending it may take a turn.
-    let is_hindered = admin.parts.queries.progress.borrow().status.hindrance.is_some();
+    let is_hindered = reports.backend.0.queries.progress.borrow().status.hindrance.is_some();
     let is_counted = governance.epoch() == committee.epoch()
         && (next.ready.contains(me) || (next.members.contains(me) && !is_hindered));
     Ok(if is_counted { next } else { NextQuorum::default() })

@@ -1,17 +1,20 @@
-//! All that the page shows by itself, as one answer.
+//! All that the console's page shows by itself, as one answer.
+
+mod governance;
+mod traffic;
+mod validators;
 
 use std::collections::VecDeque;
 
 use serde::Serialize;
 use tidewater_protocol::{Currency, Height, Position, Round, Timestamp, ValidatorIndex};
 
-use super::governance;
-use super::traffic::Traffic;
-use super::validators::{self, Row};
-use crate::admin::readiness;
+use self::traffic::Traffic;
+use self::validators::Row;
+use crate::identity::Seat;
 use crate::metrics::BlockSummary;
 use crate::parts::Parts;
-use crate::setup::Seat;
+use crate::reports::readiness;
 
 #[derive(Serialize)]
 pub(super) struct Overview<'a> {

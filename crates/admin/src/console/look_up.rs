@@ -1,18 +1,16 @@
 //! Finds a transfer, a wallet or a block.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use tidewater_api::{
     Backend, BalanceQuery, Caller, LogQuery, LogRecord, Lookup, SettingsQuery, StatementQuery,
     Unavailable, json,
 };
 use tidewater_protocol::{
-    Action, BlockResults, Committee, Currency, CurrencyRules, Height, Outcome, Position, Settings,
-    Timestamp, TransferId, WalletId,
+    Action, BlockResults, Currency, CurrencyRules, Height, Outcome, Position, Settings, Timestamp,
+    TransferId, WalletId,
 };
 
-use crate::clients::backend::NodeBackend;
+use crate::Reports;
 
 const PAGE_LINES: usize = 12;
 
@@ -69,12 +67,13 @@ pub(super) struct Account {
     next: Option<Position>,
 }
 
-pub(super) struct Finder {
-    pub(super) backend: NodeBackend,
+pub(super) struct Finder<'a> {
+    pub(super) reports: &'a dyn Reports,
+    pub(super) backend: &'a dyn Backend,
     pub(super) caller: Caller,
 }
 
-impl Finder {
+impl Finder<'_> {
     pub(super) async fn find(&self, search: &Search) -> Result<Finding, Unavailable> {
         let text = search.text.trim().replace(',', "");
         let lower_case = text.to_ascii_lowercase();
@@ -121,17 +120,9 @@ impl Finder {
         height: Height,
         cursor: Option<Position>,
     ) -> Result<Finding, Unavailable> {
-        // The head takes the ledger's lock, for which the admin port's one thread must not wait.
-        let is_unknown =
-            || self.backend.read(&self.caller, move |reader, _| Ok(height > reader.head().height));
-        if is_unknown().await? {
-            self.backend.confirm_current(self.backend.now()).await?;
-        }
-        if height == Height(0) || is_unknown().await? {
+        let Some(results) = self.reports.block(&self.caller, height).await? else {
             return Ok(Finding::Nothing);
-        }
-        let read = self.backend.read(&self.caller, move |reader, _| reader.results_at(height));
-        let results = read.await?;
+        };
         let (first, end) = (results.first_position, results.next_position());
         let from = cursor.unwrap_or(first).clamp(first, end);
         let count = PAGE_LINES.min((end.0 - from.0) as usize);
@@ -142,7 +133,7 @@ impl Finder {
 
     async fn wallet(&self, id: WalletId, search: &Search) -> Result<Finding, Unavailable> {
         let mut accounts = Vec::new();
-        for rules in self.committee().currencies() {
+        for rules in self.backend.committee().currencies() {
             if search.currency.is_none_or(|only| only == rules.currency) {
                 let cursor = search.currency.and(search.cursor);
                 accounts.extend(self.account(id, rules, cursor).await?);
@@ -158,7 +149,7 @@ impl Finder {
         rules: &CurrencyRules,
         cursor: Option<Position>,
     ) -> Result<Option<Account>, Unavailable> {
-        let (Self { backend, caller }, currency) = (self, rules.currency);
+        let (Self { backend, caller, .. }, currency) = (self, rules.currency);
         let balance =
             backend.balance(caller, BalanceQuery::latest(wallet, currency)).await?.balance;
         if balance.amount == 0 && balance.count == 0 && wallet != rules.issuer {
@@ -178,7 +169,7 @@ impl Finder {
         let timestamp = record.date();
         let LogRecord { transfer, position, outcome, height, .. } = record;
         let legs = transfer.legs().filter_map(|leg| {
-            let amount = self.committee().currency(leg.currency)?.format_amount(leg.amount);
+            let amount = self.backend.committee().currency(leg.currency)?.format_amount(leg.amount);
             Some(Leg { from: leg.from, to: leg.to, currency: leg.currency, amount })
         });
         let legs: Vec<_> = legs.collect();
@@ -192,9 +183,5 @@ impl Finder {
         let (reference, memo) = (transfer.reference_text(), transfer.memo_text());
         let (id, action) = (transfer.id(), transfer.action().ok());
         Line { id, position, height, timestamp, rejection, legs, action, reference, memo }
-    }
-
-    fn committee(&self) -> Arc<Committee> {
-        self.backend.0.seat().committee.clone()
     }
 }

@@ -10,30 +10,29 @@ use tidewater_ordering::{Anchor, Entry, Mark};
 use tidewater_protocol::{Epochs, Genesis};
 use tidewater_signer::{Caller, Reply, Request, call_once};
 
-use super::files::{InFile, parse_file};
-use super::keyring::Keyring;
-use super::{NodeConfig, ValidatorKeys};
-use crate::NodeError;
+use crate::files::{InFile, parse_file};
+use crate::keyring::Keyring;
+use crate::{NodeConfig, SetupError, ValidatorKeys};
 
 /// A running signer that has all the voting keys in a validator's key files.
 pub struct WaitingSigner {
     address: String,
-    pub(super) caller: Caller,
+    pub(crate) caller: Caller,
     mark: Mark,
 }
 
 impl WaitingSigner {
     /// Reads its mark.
-    pub fn call(config: &NodeConfig, address: &str) -> Result<Self, NodeError> {
+    pub fn call(config: &NodeConfig, address: &str) -> Result<Self, SetupError> {
         Self::of(config, &Keyring::read(&config.keys)?.scan(), address)
     }
 
     /// Some of `all` name it already, if a set-up was cut short.
-    pub(super) fn of(
+    pub(crate) fn of(
         config: &NodeConfig,
         all: &[ValidatorKeys],
         address: &str,
-    ) -> Result<Self, NodeError> {
+    ) -> Result<Self, SetupError> {
         let derived = || ValidatorKeys::for_signer(all).map(|it| it.link_key());
         let mut voters = all.iter().filter(|it| it.signing_seed.is_some());
         let caller = Caller {
@@ -45,11 +44,11 @@ impl WaitingSigner {
                 .map_or_else(derived, Ok)
                 .in_file(&config.keys)?,
         };
-        match call_once(address, &caller, &Request::Status).map_err(NodeError::Signer)? {
+        match call_once(address, &caller, &Request::Status).map_err(SetupError::Signer)? {
             Reply::Status(status, _) if voters.all(|it| status.voters.contains(&it.link_key())) => {
                 Ok(Self { address: address.into(), caller, mark: status.mark })
             }
-            _ => Err(NodeError::Signer(io::Error::other("it lacks one of these voting keys"))),
+            _ => Err(SetupError::Signer(io::Error::other("it lacks one of these voting keys"))),
         }
     }
 
@@ -60,7 +59,7 @@ impl WaitingSigner {
 
     /// Has it note that its keys have signed nothing after the newest of `epochs`. That must be of a
     /// former protocol, and a quorum must have confirmed it after [`Self::call`] (C9).
-    pub fn begin_mark(self, epochs: &Epochs) -> Result<(), NodeError> {
+    pub fn begin_mark(self, epochs: &Epochs) -> Result<(), SetupError> {
         assert!(epochs.newest().configuration().is_former(), "a signer may have signed in it");
         let entry = Entry {
             epoch: epochs.newest().epoch().next(),
@@ -72,11 +71,11 @@ impl WaitingSigner {
         };
         let enter = || {
             let reply = call_once(&self.address, &self.caller, &Request::Enter(entry.into()));
-            reply.and_then(Reply::into_mark).map_err(NodeError::Signer)
+            reply.and_then(Reply::into_mark).map_err(SetupError::Signer)
         };
         if !self.mark.anchor.is_in(epochs) || enter()?.loss.is_some() {
             let problem = "it has not taken its mark, as after a restart; run this again";
-            return Err(NodeError::Signer(io::Error::other(problem)));
+            return Err(SetupError::Signer(io::Error::other(problem)));
         }
         Ok(())
     }

@@ -9,8 +9,8 @@ use tidewater_ordering::Message::Vote;
 use tidewater_protocol::{Recipients, Uptime, ValidatorIndex};
 use tidewater_validator::{Action, Event, Input, Message, Notice, Release};
 
-use crate::admin::attendance::Attendance;
-use crate::setup::Seat;
+use crate::identity::Seat;
+use crate::reports::attendance::Attendance;
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -20,13 +20,15 @@ pub struct FileError {
 }
 
 impl FileError {
-    pub(crate) fn new(path: &Path, problem: impl Display) -> Self {
+    /// Blames `problem` on `path`.
+    pub fn new(path: &Path, problem: impl Display) -> Self {
         Self { path: path.to_owned(), problem: problem.to_string() }
     }
 }
 
 /// Blames an error on a file.
-pub(crate) trait InFile<T> {
+pub trait InFile<T> {
+    /// Puts `path` before the error.
     fn in_file(self, path: &Path) -> Result<T, FileError>;
 }
 
@@ -37,7 +39,7 @@ impl<T, E: Display> InFile<T> for Result<T, E> {
 }
 
 /// Reads a text file and hands it to `parse`.
-pub(crate) fn parse_file<T, E: Display>(
+pub fn parse_file<T, E: Display>(
     path: &Path,
     parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> Result<T, FileError> {
@@ -45,7 +47,7 @@ pub(crate) fn parse_file<T, E: Display>(
 }
 
 /// Writes a file, and the folders above it. It is synced, since a validator cannot start without it.
-pub(crate) fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<(), FileError> {
+pub fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<(), FileError> {
     let mut options = OpenOptions::new();
     write_durably(path, options.write(true).create(true).truncate(true), contents.as_ref())
 }

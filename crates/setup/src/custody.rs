@@ -8,9 +8,8 @@ use parking_lot::Mutex;
 use tidewater_protocol::{Applicant, Genesis, Member, NetworkId};
 use tidewater_signer::{Caller, Reply, Request, Server, call_once};
 
-use super::files::{FileError, parse_file};
-use super::{NodeConfig, SignerConfig, ValidatorKeys, rehearsal};
-use crate::NodeError;
+use crate::files::{FileError, parse_file};
+use crate::{NodeConfig, SetupError, SignerConfig, ValidatorKeys, rehearsal};
 
 const ANY_LOCAL_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
@@ -28,7 +27,7 @@ enum Place {
 
 impl Custody {
     /// Checks that the settings fit the key file, and runs the signer if that falls to this process.
-    pub fn open(config: &NodeConfig, keys: &ValidatorKeys) -> Result<Self, NodeError> {
+    pub fn open(config: &NodeConfig, keys: &ValidatorKeys) -> Result<Self, SetupError> {
         let misfit = |problem| Err(FileError::new(&config.keys, problem).into());
         let setting = match (&config.signer, keys.signer) {
             (None, Some(signer)) => {
@@ -40,10 +39,10 @@ impl Custody {
             (Some(SignerConfig::Address(address)), true) => Place::Remote(address.clone()),
             (Some(SignerConfig::Folder(folder)), true) => {
                 let network = parse_file(&config.genesis, Genesis::from_json)?.network();
-                let hosted = host(folder, network).map_err(NodeError::Signer)?;
+                let hosted = host(folder, network).map_err(SetupError::Signer)?;
                 Place::Folder(folder.clone(), network, hosted.into())
             }
-            (None, false) => return Err(NodeError::NoSigner),
+            (None, false) => return Err(SetupError::NoSigner),
             (None, true) => {
                 return misfit(
                     "a signer has its voting key; run `tidewater signer` on another machine, and \
@@ -60,18 +59,19 @@ impl Custody {
     }
 
     /// The same for a validator's start. One that only serves a former protocol's log needs no signer.
-    pub(crate) fn at_start(
+    pub fn at_start(
         config: &NodeConfig,
         keys: &ValidatorKeys,
         may_lack_signer: bool,
-    ) -> Result<Self, NodeError> {
+    ) -> Result<Self, SetupError> {
         match Self::open(config, keys) {
-            Err(NodeError::NoSigner) if may_lack_signer => Ok(Self(Place::Nowhere)),
+            Err(SetupError::NoSigner) if may_lack_signer => Ok(Self(Place::Nowhere)),
             opened => opened,
         }
     }
 
-    pub(crate) fn locate(&self) -> io::Result<String> {
+    /// The address at which the signer listens.
+    pub fn locate(&self) -> io::Result<String> {
         match &self.0 {
             Place::Remote(address) => Ok(address.clone()),
             Place::Nowhere => Err(io::Error::other("none has been set up")),
@@ -86,17 +86,17 @@ impl Custody {
         }
     }
 
-    /// Makes the mark lost, which only the signer's own process can do.
-    pub(crate) fn give_up_mark(&self) -> Result<(), NodeError> {
+    /// Makes the mark lost, which only the signer's own process can do. Says whether this is that.
+    pub fn give_up_mark(&self) -> Result<bool, SetupError> {
         let done = match &self.0 {
             Place::Remote(_) | Place::Nowhere => None,
             Place::Folder(.., hosted) => hosted.lock().as_ref().map(Server::give_up_marks),
         };
-        done.ok_or(NodeError::MarkStands)?.map_err(NodeError::Signer)
+        Ok(done.transpose().map_err(SetupError::Signer)?.is_some())
     }
 
     /// The credentials with which to have the voting key of `keys` sign.
-    pub(crate) fn caller(network: NetworkId, keys: &ValidatorKeys) -> Caller {
+    pub fn caller(network: NetworkId, keys: &ValidatorKeys) -> Caller {
         // Keys that name no signer have no address to call.
         let signer = keys.signer.unwrap_or_else(|| keys.link_key());
         Caller { network, link_seed: keys.link_seed, signer }
@@ -108,9 +108,9 @@ impl Custody {
         network: NetworkId,
         keys: &ValidatorKeys,
         request: &Request,
-    ) -> Result<Reply, NodeError> {
+    ) -> Result<Reply, SetupError> {
         let caller = Self::caller(network, keys);
-        self.locate().and_then(|at| call_once(&at, &caller, request)).map_err(NodeError::Signer)
+        self.locate().and_then(|at| call_once(&at, &caller, request)).map_err(SetupError::Signer)
     }
 
     /// Fresh keys for the validator that has `keys`. If it has a signer, that makes the voting key.
@@ -118,7 +118,7 @@ impl Custody {
         config: &NodeConfig,
         network: NetworkId,
         keys: &ValidatorKeys,
-    ) -> Result<ValidatorKeys, NodeError> {
+    ) -> Result<ValidatorKeys, SetupError> {
         let next = keys.successor();
         if !keys.has_signer() {
             return Ok(next);
@@ -133,7 +133,7 @@ impl Custody {
         network: NetworkId,
         keys: &ValidatorKeys,
         member: Member,
-    ) -> Result<Applicant, NodeError> {
+    ) -> Result<Applicant, SetupError> {
         if let Some(key) = keys.voting_key() {
             return Ok(Applicant::new(network, member, &key, &keys.declaring_key()));
         }
@@ -141,7 +141,7 @@ impl Custody {
         let prove =
             |message: &[u8]| match custody.call(network, keys, &Request::Prove(message.into()))? {
                 Reply::Proof(public_key, proof) => Ok((public_key, proof)),
-                _ => Err(NodeError::Signer(io::Error::other("it has given no proof"))),
+                _ => Err(SetupError::Signer(io::Error::other("it has given no proof"))),
             };
         let member = Member { public_key: prove(&[])?.0, ..member };
         Applicant::proven_by(network, member, |it| Ok(prove(it)?.1), &keys.declaring_key())

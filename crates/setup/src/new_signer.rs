@@ -7,13 +7,14 @@ use std::path::{Path, PathBuf};
 use tidewater_protocol::{Digest, Genesis};
 use tidewater_signer::{Keys, Marks, check_network, name_network};
 
-use super::files::{FileError, InFile, parse_file};
-use super::{NodeConfig, SignerConfig, ValidatorKeys, WaitingSigner, keyring, rehearsal};
-use crate::NodeError;
+use crate::files::{FileError, InFile, parse_file};
+use crate::{
+    NodeConfig, SetupError, SignerConfig, ValidatorKeys, WaitingSigner, keyring, rehearsal,
+};
 
 /// Copies a validator's voting keys into `folder`, for a [`WaitingSigner`] at `address`. The validator's
 /// own files stay as they are, so its former program can go on running.
-pub fn prepare_signer(settings: &Path, folder: &Path, address: &str) -> Result<(), NodeError> {
+pub fn prepare_signer(settings: &Path, folder: &Path, address: &str) -> Result<(), SetupError> {
     let config = read_settings(settings, Some(address))?;
     fill_folder(&config, &keyring::Keyring::read(&config.keys)?.scan(), folder).map(drop)
 }
@@ -27,7 +28,7 @@ pub fn set_up_signer(
     settings: &Path,
     folder: &Path,
     address: Option<&str>,
-) -> Result<bool, NodeError> {
+) -> Result<bool, SetupError> {
     let config = read_settings(settings, address)?;
     let _stopped =
         config.data.exists().then(|| tidewater_storage::Folder::open(&config.data)).transpose()?;
@@ -57,7 +58,7 @@ pub fn set_up_signer(
     Ok(needs_folder)
 }
 
-fn read_settings(settings: &Path, address: Option<&str>) -> Result<NodeConfig, NodeError> {
+fn read_settings(settings: &Path, address: Option<&str>) -> Result<NodeConfig, SetupError> {
     let config = NodeConfig::read(settings)?;
     if config.signer.is_some() {
         return Err(FileError::new(settings, "it names a signer already").into());
@@ -74,7 +75,7 @@ fn fill_folder(
     config: &NodeConfig,
     all: &[ValidatorKeys],
     folder: &Path,
-) -> Result<Keys, NodeError> {
+) -> Result<Keys, SetupError> {
     let genesis = config
         .genesis
         .exists()
@@ -83,7 +84,7 @@ fn fill_folder(
     genesis
         .iter()
         .try_for_each(|it| check_network(folder, it).map(drop))
-        .map_err(NodeError::Signer)?;
+        .map_err(SetupError::Signer)?;
     let mark = match fs::read(config.mark_path()) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         read => read.in_file(&config.mark_path())?,
@@ -102,9 +103,9 @@ fn fill_folder(
         }
         _ => ValidatorKeys::entrust(all, folder)?,
     };
-    genesis.iter().try_for_each(|it| name_network(folder, it)).map_err(NodeError::Signer)?;
+    genesis.iter().try_for_each(|it| name_network(folder, it)).map_err(SetupError::Signer)?;
     let secret = Digest::of("local signer", &all[0].storage_secret());
-    Marks::inherit(folder, &signer, &mark, secret).map_err(NodeError::Signer)?;
+    Marks::inherit(folder, &signer, &mark, secret).map_err(SetupError::Signer)?;
     Ok(signer)
 }
 

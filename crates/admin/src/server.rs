@@ -6,13 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_api::PlainServer;
-use tidewater_history::History;
+use tidewater_setup::NodeConfig;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
-use super::Login;
-use crate::parts::Parts;
-use crate::{NodeConfig, NodeError};
+use crate::{Login, Reports};
 
 const SERVER: PlainServer = PlainServer {
     max_connections: 64,
@@ -23,33 +21,32 @@ const SERVER: PlainServer = PlainServer {
 const REPLAY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Serves the admin port until the returned runtime is dropped.
-pub(crate) fn start(
+pub fn start(
     port: std::net::TcpListener,
     config: &NodeConfig,
-    parts: &Arc<Parts>,
+    reports: Arc<dyn Reports>,
 ) -> io::Result<Runtime> {
     let (runtime, port) = runtime_for(port)?;
-    let login = Arc::new(Login::issue(config, parts.clone()));
-    runtime.spawn(SERVER.serve(port, super::routes(parts.clone(), login)));
+    let login = Arc::new(Login::issue(config, reports.clone()));
+    runtime.spawn(SERVER.serve(port, super::routes(reports, login)));
     Ok(runtime)
 }
 
-/// Runs `recover`, and serves the admin port from the moment that it begins a replay. In any other
+/// Runs `recover`, and serves the admin port from the moment that `replay` has words for. In any other
 /// start, callers wait for the real answers.
-pub(crate) fn telling_of_a_replay<T>(
+pub fn telling_of_a_replay<T>(
     port: &std::net::TcpListener,
-    history: &Arc<History>,
-    recover: impl FnOnce() -> Result<T, tidewater_storage::Error>,
-) -> Result<T, NodeError> {
-    let (runtime, port) = port.try_clone().and_then(runtime_for).map_err(NodeError::System)?;
-    let history = history.clone();
+    replay: impl Fn() -> Option<String> + Clone + Send + Sync + 'static,
+    recover: impl FnOnce() -> T,
+) -> io::Result<T> {
+    let (runtime, port) = port.try_clone().and_then(runtime_for)?;
     runtime.spawn(async move {
-        while history.replay().is_none() {
+        while replay().is_none() {
             tokio::time::sleep(REPLAY_POLL_INTERVAL).await;
         }
-        SERVER.serve(port, super::routes_of_a_replay(history)).await;
+        SERVER.serve(port, super::routes_of_a_replay(replay)).await;
     });
-    Ok(recover()?)
+    Ok(recover())
 }
 
 fn runtime_for(port: std::net::TcpListener) -> io::Result<(Runtime, TcpListener)> {

@@ -9,8 +9,8 @@ use tidewater_protocol::{Member, ValidatorIndex};
 use tidewater_validator::{Readiness, Status, Tip};
 
 use super::traffic::{Traffic, milliseconds};
+use crate::identity::Seat;
 use crate::parts::Parts;
-use crate::setup::Seat;
 
 /// Blocks and pings are at most two seconds apart, so a peer that keeps up is never this late.
 const MAX_LAG: Duration = Duration::from_secs(3);

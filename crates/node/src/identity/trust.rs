@@ -8,10 +8,10 @@ use std::path::Path;
 
 use serde::Deserialize;
 use tidewater_protocol::{CertifiedHandover, Epochs};
+use tidewater_setup::{FileError, InFile, parse_file};
 use tidewater_storage::Store;
 
 use super::Identity;
-use super::files::{FileError, InFile, parse_file};
 use crate::NodeError;
 
 /// The file that the `tidewater` command and the SDKs keep.

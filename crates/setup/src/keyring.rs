@@ -10,12 +10,13 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use tidewater_protocol::LinkKey;
 
-use super::ValidatorKeys;
-use super::files::FileError;
+use crate::ValidatorKeys;
+use crate::files::FileError;
 
-pub(crate) struct Keyring {
+/// All the keys that a validator has had since it started.
+pub struct Keyring {
     path: PathBuf,
-    /// The keys in the file that sorts first. All others must belong to the same data folder.
+    /// All others must belong to the same data folder.
     first: ValidatorKeys,
     seen: Mutex<Seen>,
 }
@@ -30,23 +31,24 @@ struct Seen {
 
 impl Keyring {
     /// The file at `path` may be gone, if its keys were stolen or retired and there are newer ones.
-    pub(crate) fn read(path: &Path) -> Result<Self, FileError> {
+    pub fn read(path: &Path) -> Result<Self, FileError> {
         let first = ValidatorKeys::read(list(path).first().map_or(path, |first| first))?;
         let seen = Mutex::new(Seen { keys: vec![first.clone()], ..Seen::default() });
         Ok(Self { path: path.into(), first, seen })
     }
 
-    pub(crate) fn first(&self) -> &ValidatorKeys {
+    /// The keys in the file that sorts first.
+    pub fn first(&self) -> &ValidatorKeys {
         &self.first
     }
 
     /// Of the keys that the last scan knew.
-    pub(crate) fn link_keys(&self) -> Vec<LinkKey> {
+    pub fn link_keys(&self) -> Vec<LinkKey> {
         self.seen.lock().keys.iter().map(ValidatorKeys::link_key).collect()
     }
 
     /// Reads the files again, and returns all keys that were ever in them, oldest first.
-    pub(crate) fn scan(&self) -> Vec<ValidatorKeys> {
+    pub fn scan(&self) -> Vec<ValidatorKeys> {
         let mut seen = self.seen.lock();
         for path in list(&self.path) {
             match self.read_successor(&path) {
@@ -74,7 +76,7 @@ impl Keyring {
 }
 
 /// The key files that exist, sorted by name.
-pub(super) fn list(path: &Path) -> Vec<PathBuf> {
+pub(crate) fn list(path: &Path) -> Vec<PathBuf> {
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let is_key_file = |entry: &fs::DirEntry| {

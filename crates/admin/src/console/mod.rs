@@ -9,11 +9,7 @@
 //! - Names and memos are other people's text. The page only ever sets them as text, and its policy
 //!   makes the browser refuse markup from strings and anything from another origin.
 
-mod governance;
 mod look_up;
-mod overview;
-mod traffic;
-mod validators;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -29,11 +25,8 @@ use tidewater_protocol::TransferId;
 use tokio::sync::{Mutex, Semaphore};
 
 use self::look_up::{Finder, Finding, Search};
-use self::overview::Overview;
-use crate::admin::login::{self, Login};
-use crate::admin::run_blocking;
-use crate::clients::backend::NodeBackend;
-use crate::parts::Parts;
+use crate::login::{self, Login};
+use crate::{Reports, run_blocking};
 
 const OVERVIEW_LIFETIME: Duration = Duration::from_millis(500);
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
@@ -55,14 +48,14 @@ const FILES: [(&str, &str, &str); 10] = [
 ];
 
 struct Console {
-    parts: Arc<Parts>,
+    reports: Arc<dyn Reports>,
     /// The last overview, and when it was made.
     overview: Arc<Mutex<Option<(Instant, Bytes)>>>,
     look_up_turn: Semaphore,
 }
 
-pub(crate) fn routes(parts: Arc<Parts>, login: Arc<Login>) -> Router {
-    let console = Console { parts, overview: Arc::default(), look_up_turn: Semaphore::new(1) };
+pub(crate) fn routes(reports: Arc<dyn Reports>, login: Arc<Login>) -> Router {
+    let console = Console { reports, overview: Arc::default(), look_up_turn: Semaphore::new(1) };
     let calls = Router::new()
         .route("/console/look-up", get(search))
         .route("/console/receipt/{id}", get(receipt))
@@ -88,13 +81,7 @@ async fn overview(State(console): State<Arc<Console>>) -> impl IntoResponse {
     let mut kept = console.overview.clone().lock_owned().await;
     kept.take_if(|(made, _)| made.elapsed() > OVERVIEW_LIFETIME);
     let json = run_blocking(move || {
-        let (_, json) = kept.get_or_insert_with(|| {
-            let seat = console.parts.seat();
-            let json =
-                serde_json::to_vec(&Overview::of(&console.parts, &seat)).expect("it is plain data");
-            (Instant::now(), json.into())
-        });
-        json.clone()
+        kept.get_or_insert_with(|| (Instant::now(), console.reports.overview().into())).1.clone()
     });
     ([(header::CONTENT_TYPE, "application/json")], json.await)
 }
@@ -114,8 +101,8 @@ async fn receipt(
 }
 
 impl Console {
-    fn finder(&self) -> Finder {
-        Finder { backend: NodeBackend(self.parts.clone()), caller: Caller::local() }
+    fn finder(&self) -> Finder<'_> {
+        Finder { reports: &*self.reports, backend: self.reports.backend(), caller: Caller::local() }
     }
 
     async fn in_turn<T>(

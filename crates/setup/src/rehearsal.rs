@@ -7,14 +7,14 @@ use std::{env, fs};
 use tidewater_protocol::{Genesis, LinkKey};
 use tidewater_signer::{Keys, Marks};
 
-use super::NodeConfig;
-use super::files::{FileError, InFile, parse_file};
+use crate::NodeConfig;
+use crate::files::{FileError, InFile, parse_file};
 
 /// Where the signer's folder is, unless a founder is beyond loopback or the operator has moved it.
 ///
 /// The first call takes it out of the validator's folder, so that no restore of that brings an old
 /// mark back.
-pub(super) fn signer_folder(
+pub(crate) fn signer_folder(
     config: &NodeConfig,
     signer: LinkKey,
 ) -> Result<Option<PathBuf>, FileError> {
@@ -51,12 +51,12 @@ pub(super) fn signer_folder(
 }
 
 /// Whether all founders are on loopback.
-pub(super) fn is_rehearsal(config: &NodeConfig) -> Result<bool, FileError> {
+pub(crate) fn is_rehearsal(config: &NodeConfig) -> Result<bool, FileError> {
     let founders = parse_file(&config.genesis, Genesis::from_json)?.validators;
     Ok(founders.iter().all(|it| is_on_loopback(&it.peer_address)))
 }
 
-pub(super) fn is_on_loopback(address: &str) -> bool {
+pub(crate) fn is_on_loopback(address: &str) -> bool {
     address.starts_with("localhost:")
         || address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
 }

@@ -1,5 +1,8 @@
 //! Who this validator is, and on which network.
 
+mod opening;
+mod trust;
+
 use std::fs;
 use std::sync::Arc;
 
@@ -7,14 +10,13 @@ use tidewater_protocol::{
     Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
 };
 use tidewater_replica::Undone;
+use tidewater_setup::{Custody, FileError, InFile, Keyring, NodeConfig, ValidatorKeys, parse_file};
 use tidewater_signer::Caller;
 use tidewater_storage::Store;
 use tidewater_storage::disk::Objects;
 
-use super::OpeningFile;
-use super::files::{FileError, InFile, parse_file};
-use super::keyring::Keyring;
-use super::{Custody, NodeConfig, ValidatorKeys};
+pub(crate) use self::opening::OpeningFile;
+pub(crate) use self::trust::{newest_trusted_handover, store_trusted_handovers};
 use crate::NodeError;
 use crate::recovery::accepted_loss::{AcceptedLoss, Archived, LateRecall};
 use crate::recovery::loss::{highest_rank, newest_date};

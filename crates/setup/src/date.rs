@@ -19,7 +19,8 @@ impl Date {
         Self(UNIX_EPOCH + Duration::from_secs(seconds - seconds % DAY.as_secs()))
     }
 
-    pub(crate) fn end(self) -> Timestamp {
+    /// The midnight after it.
+    pub fn end(self) -> Timestamp {
         Timestamp::from(self.0) + DAY
     }
 }

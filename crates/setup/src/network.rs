@@ -18,8 +18,8 @@ use tidewater_protocol::{
     ValidatorIndex, WalletKey,
 };
 
-use super::files::{FileError, write_file, write_secret};
-use super::{NodeConfig, SignerConfig, ValidatorKeys};
+use crate::files::{FileError, write_file, write_secret};
+use crate::{NodeConfig, SignerConfig, ValidatorKeys};
 
 /// What a network is made from. The same plan always gives the same files.
 #[derive(Clone, Debug)]

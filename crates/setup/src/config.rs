@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_api::ApiConfig;
 use tidewater_archive::ArchiveConfig;
 
-use super::Date;
-use super::files::{FileError, InFile, parse_file, write_file};
+use crate::Date;
+use crate::files::{FileError, InFile, parse_file, write_file};
 
 /// One validator's settings. Each has a default, and `comments.toml` explains each.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -300,7 +300,7 @@ mod tests {
         config.mark = Some("/var/lib/tidewater-mark/validator.mark".into());
         config.archive.location = "/var/lib/tidewater/archive".into();
         let expected = explain(&toml::to_string(&config).unwrap());
-        let shipped = include_str!("../../../../deploy/node.toml");
+        let shipped = include_str!("../../../deploy/node.toml");
         assert!(shipped == expected, "deploy/node.toml should be:\n{expected}");
     }
 

@@ -6,9 +6,8 @@ use std::{fs, io};
 use parking_lot::Mutex;
 use tidewater_protocol::{Committee, Genesis, OpeningBalances};
 use tidewater_replica::{Error, Ledger, Opening, OpeningCheck};
+use tidewater_setup::{FileError, InFile, NodeConfig};
 
-use super::NodeConfig;
-use super::files::{FileError, InFile};
 use crate::WrapLedger;
 
 pub(crate) struct OpeningFile {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Configuration, Digest, LinkKey, ValidatorIndex, ValidatorKey, WalletKey};
 use tidewater_signer::{Keys, Marks, check_private};
 
-use super::files::{FileError, InFile, parse_file, write_secret};
+use crate::files::{FileError, InFile, parse_file, write_secret};
 
 /// Of a file with the voting key, and of one without.
 const FORMATS: [&str; 2] = ["tidewater-validator-keys-1", "tidewater-validator-keys-2"];
@@ -21,15 +21,15 @@ pub struct ValidatorKeys {
     format: String,
     /// None if a signer has it, or it is retired.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) signing_seed: Option<Digest>,
+    pub(crate) signing_seed: Option<Digest>,
     #[serde(with = "hex")]
-    pub(super) link_seed: [u8; 32],
+    pub(crate) link_seed: [u8; 32],
     /// That of the validator's first voting key, unless that key is here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     storage_secret: Option<Digest>,
     /// The public key of the signer that has the voting key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) signer: Option<LinkKey>,
+    pub(crate) signer: Option<LinkKey>,
     /// Set if these are the validator's first keys, although they name the storage secret.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_first: bool,
@@ -58,7 +58,8 @@ impl ValidatorKeys {
         self.succeeded_by(Self::generate())
     }
 
-    pub(crate) fn is_successor(&self) -> bool {
+    /// Whether they replace earlier keys of the same validator.
+    pub fn is_successor(&self) -> bool {
         self.storage_secret.is_some() && !self.is_first
     }
 
@@ -106,13 +107,13 @@ impl ValidatorKeys {
     }
 
     /// Makes a signer's folder with these voting keys, and with no mark.
-    pub(super) fn entrust(all: &[Self], folder: &Path) -> Result<Keys, FileError> {
+    pub(crate) fn entrust(all: &[Self], folder: &Path) -> Result<Keys, FileError> {
         let keys = Self::for_signer(all).in_file(folder)?;
         keys.create(folder).in_file(folder).map(|()| keys)
     }
 
     /// The keys of that signer. The same key files always give the same.
-    pub(super) fn for_signer(all: &[Self]) -> io::Result<Keys> {
+    pub(crate) fn for_signer(all: &[Self]) -> io::Result<Keys> {
         let seeds = Vec::from_iter(all.iter().filter_map(|it| it.signing_seed));
         if seeds.is_empty() {
             return Err(io::Error::other("the validator's key files hold no voting key"));
@@ -124,13 +125,13 @@ impl ValidatorKeys {
     }
 
     /// Whether this file would lose nothing if it left its voting key to that signer.
-    pub(super) fn is_entrusted_to(&self, signer: &Keys) -> bool {
+    pub(crate) fn is_entrusted_to(&self, signer: &Keys) -> bool {
         let held = signer.voting_key(self.link_key()).map(|it| it.public_key());
         self.signer.is_none_or(|named| named == signer.link_key())
             && self.voting_key().is_none_or(|own| Some(own.public_key()) == held)
     }
 
-    pub(super) fn without_voting_key(&self, signer: Option<LinkKey>) -> Self {
+    pub(crate) fn without_voting_key(&self, signer: Option<LinkKey>) -> Self {
         Self {
             format: FORMATS[1].into(),
             signing_seed: None,
@@ -142,7 +143,7 @@ impl ValidatorKeys {
     }
 
     /// Puts these keys in the place of a key file, and keeps who may read it.
-    pub(super) fn replace(&self, path: &Path) -> Result<(), FileError> {
+    pub(crate) fn replace(&self, path: &Path) -> Result<(), FileError> {
         let path = &path.canonicalize().in_file(path)?;
         let (new, old) = (path.with_file_name(".new-keys"), fs::metadata(path).in_file(path)?);
         let _ = fs::remove_file(&new);

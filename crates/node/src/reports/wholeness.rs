@@ -43,10 +43,6 @@ impl Wholeness {
             (blocks, _) => Self::Refilling(blocks.max(1)),
         }
     }
-
-    pub(crate) fn is_whole(&self) -> bool {
-        matches!(self, Self::Whole(_))
-    }
 }
 
 impl fmt::Display for Wholeness {

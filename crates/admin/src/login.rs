@@ -16,9 +16,9 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tidewater_api::is_on_loopback;
 use tidewater_protocol::Digest;
+use tidewater_setup::NodeConfig;
 
-use crate::NodeConfig;
-use crate::parts::Parts;
+use crate::Reports;
 
 /// In the format of `curl --netrc-file`, so that no command line shows the password.
 const FILE: &str = "admin.netrc";
@@ -26,7 +26,7 @@ const USER: &str = "admin";
 const OWNER_ONLY: u32 = 0o600;
 
 pub(crate) struct Login {
-    parts: Arc<Parts>,
+    reports: Arc<dyn Reports>,
     /// Hashes are compared, so the time that it takes says nothing about the password.
     expected: Digest,
     /// `None` leaves it to the members' addresses.
@@ -34,7 +34,7 @@ pub(crate) struct Login {
 }
 
 impl Login {
-    pub(super) fn issue(config: &NodeConfig, parts: Arc<Parts>) -> Self {
+    pub(super) fn issue(config: &NodeConfig, reports: Arc<dyn Reports>) -> Self {
         let (password, path) = (hex::encode(rand::random::<[u8; 16]>()), config.data.join(FILE));
         // A validator must start on a full disk too.
         if let Err(error) = save(&path, &password) {
@@ -43,7 +43,7 @@ impl Login {
         let may_be_a_test = config.api.open_reads.is_none()
             && [config.admin.listen, config.api.listen].iter().all(|it| it.ip().is_loopback());
         Self {
-            parts,
+            reports,
             expected: Digest::blake3(BASE64_STANDARD.encode(format!("{USER}:{password}")).as_ref()),
             is_needed: config.admin.login.or((!may_be_a_test).then_some(true)),
         }
@@ -51,13 +51,8 @@ impl Login {
 
     fn is_needed(&self) -> bool {
         self.is_needed.unwrap_or_else(|| {
-            let seat = self.parts.seat();
-            !seat
-                .committee
-                .configuration()
-                .validators
-                .iter()
-                .all(|it| is_on_loopback(&it.client_url))
+            let committee = self.reports.backend().committee();
+            !committee.configuration().validators.iter().all(|it| is_on_loopback(&it.client_url))
         })
     }
 
