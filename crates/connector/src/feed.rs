@@ -10,7 +10,7 @@ use tokio::sync::{Notify, mpsc};
 
 use crate::condition::Condition;
 use crate::halts::Halt;
-use crate::movement::Entry;
+use crate::movement::MovementRow;
 use crate::payer::MAX_SOUGHT;
 use crate::source::{Reading, Source};
 use crate::store::Cursor;
@@ -169,7 +169,9 @@ impl Feed<'_> {
             let unfiled = reading.records.iter().filter(|it| it.position >= cursor.next_position);
             let entries: Vec<_> = unfiled
                 .flat_map(|it| {
-                    Entry::all_in(it, &committee, |wallet| watched.includes(wallet, it.position))
+                    MovementRow::all_in(it, &committee, |wallet| {
+                        watched.includes(wallet, it.position)
+                    })
                 })
                 .collect();
             drop(watched);

@@ -69,7 +69,7 @@ pub(crate) enum Step {
 }
 
 /// A row of the database.
-pub(crate) struct Entry {
+pub(crate) struct MovementRow {
     /// Its place among all, from 1. That follows from the log alone, so a reader's `after` skips
     /// nothing in a database that was restored or made anew.
     pub number: i64,
@@ -101,7 +101,7 @@ impl Movement {
     }
 }
 
-impl Entry {
+impl MovementRow {
     /// Those of a record that concern a watched wallet. If it ends a hold of theirs, it must have that.
     pub fn all_in(
         record: &LogRecord,

@@ -10,7 +10,7 @@ use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, Reference, WalletId};
 
 use crate::database::{InTime, for_rows};
-use crate::movement::{Entry, Movement, NUMBERS_PER_POSITION};
+use crate::movement::{Movement, MovementRow, NUMBERS_PER_POSITION};
 use crate::{Store, bookmarks, gaps};
 
 /// How far the feed has come, and with which wallets.
@@ -70,9 +70,9 @@ impl Store {
         &self,
         cursor: Cursor,
         end: Bookmark,
-        entries: &[Entry],
+        entries: &[MovementRow],
     ) -> sqlx::Result<bool> {
-        let row = |Entry { number, reference, movements }: &Entry| {
+        let row = |MovementRow { number, reference, movements }: &MovementRow| {
             let json = movements.iter().map(ascii_json);
             (*number, [movements[0].wallet.to_string(), reference.to_string(), json.collect()])
         };

@@ -55,11 +55,11 @@ pub(crate) struct FairQueue<Source, Item> {
 }
 
 struct Line<Item> {
-    entries: VecDeque<Entry<Item>>,
+    entries: VecDeque<QueuedItem<Item>>,
     bytes: u64,
 }
 
-struct Entry<Item> {
+struct QueuedItem<Item> {
     item: Item,
     bytes: u64,
     queued_at: Uptime,
@@ -117,7 +117,7 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
             }
             _ => line.entries.len(),
         };
-        line.entries.insert(place, Entry { item, bytes, queued_at });
+        line.entries.insert(place, QueuedItem { item, bytes, queued_at });
         line.bytes += bytes;
         self.bytes += bytes;
     }

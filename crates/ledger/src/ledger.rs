@@ -19,7 +19,7 @@ use crate::instruction::Body;
 use crate::look_ahead::LookAhead;
 use crate::recent::{RecentBlock, RecentBlocks};
 use crate::references::{References, Term};
-use crate::rules::{Entry, Request};
+use crate::rules::{Posting, Request};
 use crate::seen::SeenIds;
 use crate::undo_log::{Lengths, UndoLog};
 use crate::{Bucket, Instruction, Line, SealedIds};
@@ -154,7 +154,7 @@ impl Ledger {
             self.recent.newest().expect("a block has begun");
         let body = instruction.body.decoded();
         undo_log.begin_entry();
-        let mut entry = Entry {
+        let mut entry = Posting {
             accounts: &mut self.accounts,
             controls: &mut self.controls,
             holds: &mut self.holds,

@@ -28,11 +28,11 @@ pub(crate) struct Table {
     pub(crate) own: Peer,
     pub(crate) secret_key: [u8; 32],
     /// By index. Our own place is empty.
-    entries: Vec<Option<Arc<Entry>>>,
+    entries: Vec<Option<Arc<PeerSlot>>>,
 }
 
 /// Dropping it closes its connections.
-pub(crate) struct Entry {
+pub(crate) struct PeerSlot {
     /// Shared with its diallers, since its addresses can change while it stays connected.
     pub(crate) peer: Arc<RwLock<Peer>>,
     pub(crate) links: Arc<PeerLinks>,
@@ -41,19 +41,19 @@ pub(crate) struct Entry {
     tasks: Vec<AbortHandle>,
 }
 
-impl Drop for Entry {
+impl Drop for PeerSlot {
     fn drop(&mut self) {
         self.tasks.iter().for_each(AbortHandle::abort);
     }
 }
 
 impl Table {
-    pub(crate) fn get(&self, index: ValidatorIndex) -> Option<&Entry> {
+    pub(crate) fn get(&self, index: ValidatorIndex) -> Option<&PeerSlot> {
         self.entries.get(index.as_usize())?.as_deref()
     }
 
     /// Members and guests.
-    pub(crate) fn all(&self) -> impl Iterator<Item = &Entry> {
+    pub(crate) fn all(&self) -> impl Iterator<Item = &PeerSlot> {
         self.entries.iter().flatten().map(|entry| &**entry)
     }
 
@@ -66,14 +66,14 @@ impl Table {
     }
 
     /// The peers that dial us.
-    pub(crate) fn callers(&self) -> impl Iterator<Item = &Entry> {
+    pub(crate) fn callers(&self) -> impl Iterator<Item = &PeerSlot> {
         self.all().filter(|entry| entry.links.terms.borrow().is_caller)
     }
 
     /// A peer that can stay as it is. One that is not connected starts afresh in a new epoch, since
     /// its dialler has long been backing off, and the peer may just now have taken up its key.
-    fn staying(&self, peer: &Peer, epoch: Epoch) -> Option<Arc<Entry>> {
-        let is_same = |it: &&Arc<Entry>| {
+    fn staying(&self, peer: &Peer, epoch: Epoch) -> Option<Arc<PeerSlot>> {
+        let is_same = |it: &&Arc<PeerSlot>| {
             it.peer.read().public_key == peer.public_key
                 && (epoch == self.epoch || it.links.is_connected())
         };
@@ -82,7 +82,7 @@ impl Table {
 
     /// A connected member whose key `roster` retires. It is heard again once it [proves](crate::rekeying)
     /// the key of `peer`.
-    fn changing_keys(&self, peer: &Peer, roster: &Roster) -> Option<Arc<Entry>> {
+    fn changing_keys(&self, peer: &Peer, roster: &Roster) -> Option<Arc<PeerSlot>> {
         let mut members = self.entries.iter().take(self.member_count).flatten();
         let entry = members.find(|it| it.peer.read().name == peer.name)?;
         let is_retired =
@@ -162,9 +162,9 @@ impl TableMaker {
         })
     }
 
-    fn connect(&self, peer: &Peer, links: PeerLinks) -> Arc<Entry> {
+    fn connect(&self, peer: &Peer, links: PeerLinks) -> Arc<PeerSlot> {
         let (peer, links) = (Arc::new(RwLock::new(peer.clone())), Arc::new(links));
-        let mut entry = Entry { peer, links, inlets: Vec::new(), tasks: Vec::new() };
+        let mut entry = PeerSlot { peer, links, inlets: Vec::new(), tasks: Vec::new() };
         for (lane, runtime) in Lane::ALL.into_iter().zip(&self.lanes) {
             let dialer = Dialer {
                 peer: entry.links.clone(),

@@ -98,13 +98,13 @@ impl Signer {
     /// Carries out an [`Action::Sign`](tidewater_validator::Action::Sign).
     pub(crate) fn sign_for_core(&self, seat: &Seat, unsigned: Unsigned) {
         let (queue, kind) = match &unsigned {
-            Unsigned::Entry(..) => (Queue::Votes, "sign-vote"),
+            Unsigned::MarkEntry(..) => (Queue::Votes, "sign-vote"),
             Unsigned::Polls(_) => (Queue::Votes, "read-mark"),
             Unsigned::Bundle(_) => (Queue::Batches, "sign-batch"),
             _ => (Queue::Blocks, "sign-block"),
         };
         let request = match &unsigned {
-            Unsigned::Entry(entry, _) => Request::Enter(entry.clone()),
+            Unsigned::MarkEntry(entry, _) => Request::Enter(entry.clone()),
             Unsigned::Polls(_) => Request::Status,
             Unsigned::Final(vote) => Request::SignFinal(seat.committee.epoch(), *vote),
             other => Request::Sign(other.messages(&seat.committee)),

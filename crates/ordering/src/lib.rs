@@ -58,7 +58,9 @@ pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError, Proposed};
 pub use job::{Job, Outcome};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
-pub use safety::{Anchor, Entry, Ground, Held, Mark, Past, Pledge, Rules, Unsafe, VotingRecord};
+pub use safety::{
+    Anchor, Ground, Held, Mark, MarkEntry, Past, Pledge, Rules, Unsafe, VotingRecord,
+};
 pub use succession::LONGEST_LEAVING;
 pub use sync_info::{Reach, SyncInfo};
 pub use ticket::Ticket;

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use tidewater_ordering::{Anchor, Entry, Mark};
+use tidewater_ordering::{Anchor, Mark, MarkEntry};
 use tidewater_protocol::{Epochs, Genesis};
 use tidewater_signer::{Caller, Reply, Request, call_once};
 
@@ -61,13 +61,13 @@ impl WaitingSigner {
     /// former protocol, and a quorum must have confirmed it after [`Self::call`] (C9).
     pub fn begin_mark(self, epochs: &Epochs) -> Result<(), SetupError> {
         assert!(epochs.newest().configuration().is_former(), "a signer may have signed in it");
-        let entry = Entry {
+        let entry = MarkEntry {
             epoch: epochs.newest().epoch().next(),
             anchor: Anchor::of(epochs),
             known_anchor: self.mark.anchor,
             known_loss: self.mark.loss,
             is_current: true,
-            ..Entry::default()
+            ..MarkEntry::default()
         };
         let enter = || {
             let reply = call_once(&self.address, &self.caller, &Request::Enter(entry.into()));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BytesMut};
-use tidewater_ordering::{Anchor, Entry, Mark};
+use tidewater_ordering::{Anchor, Mark, MarkEntry};
 use tidewater_protocol::{
     CommitVote, Epoch, Kind, LinkKey, NetworkId, Signature, ValidatorPublicKey, codec,
 };
@@ -31,7 +31,7 @@ pub enum Request {
     /// Tell the [`Status`].
     Status,
     /// Check an entry, sync the mark, and sign its pledge.
-    Enter(Box<Entry>),
+    Enter(Box<MarkEntry>),
     /// Sign statements that bind nothing.
     Sign(#[borsh(deserialize_with = "read_statements")] Vec<Vec<u8>>),
     /// Make a voting key for this validator's next link key.

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use tempfile::TempDir;
-use tidewater_ordering::{Anchor, Entry, Mark, Pledge, Reach, Ticket, Timeout};
+use tidewater_ordering::{Anchor, Mark, MarkEntry, Pledge, Reach, Ticket, Timeout};
 use tidewater_protocol::{
     CertifiedHandover, CommitVote, Epoch, Height, LatestHeight, LinkKey, Rank, Round, Vote,
     WalletKey,
@@ -154,7 +154,7 @@ fn a_retired_link_key_can_only_read_the_mark() {
 
     signer.retire(OWN, 2);
     assert!(signer.signs(2, signer.ticket()) && !signer.signs(OWN, signer.ticket()));
-    let entry = Entry { epoch: Epoch(9), ..Entry::default() };
+    let entry = MarkEntry { epoch: Epoch(9), ..MarkEntry::default() };
     assert_eq!(signer.ask(OWN, Request::Enter(entry.into())).unwrap(), before);
     let changes = [Request::AddKey(link_key(3)), Request::AcceptLoss(0, Default::default())];
     assert!(changes.into_iter().all(|change| signer.ask(OWN, change).is_err()));
@@ -187,7 +187,7 @@ fn no_key_is_erased_unless_a_quorum_has_retired_it() {
 
 #[test]
 fn s10_a_validator_resets_no_mark_that_the_signers_operator_has_not_given_up() {
-    let (signer, mut entry) = (Signer::start(), Entry::default());
+    let (signer, mut entry) = (Signer::start(), MarkEntry::default());
     entry.reach.round = Round(5);
     let accept = |loss| signer.mark_after(Request::AcceptLoss(loss, entry.anchor));
     let raised = signer.mark_after(Request::Enter(entry.into()));
@@ -228,11 +228,11 @@ fn nor_for_a_handover_of_another_network_with_the_same_keys() {
 #[test]
 fn nor_if_that_network_is_the_first_to_call_after_a_start() {
     let voted = Signer::start_untold();
-    voted.ask(OWN, Request::Enter(Entry::default().into())).unwrap();
+    voted.ask(OWN, Request::Enter(MarkEntry::default().into())).unwrap();
     for (mut signer, is_told) in [(Signer::start(), true), (voted.restart(), false)] {
         let real = std::mem::replace(&mut signer.network, found("invented"));
         for request in [
-            Request::Enter(Entry::default().into()),
+            Request::Enter(MarkEntry::default().into()),
             Request::Follow(Step::Genesis(signer.network.genesis.to_json())),
             Request::Follow(Step::Handover(retirement(&signer.network, OWN).into())),
         ] {
@@ -257,7 +257,7 @@ fn no_height_is_attested_that_the_network_has_not_reached() {
 fn a_signer_that_has_not_been_told_its_network_erases_no_key() {
     let mut signer = Signer::start_untold();
     let real = std::mem::replace(&mut signer.network, found("invented"));
-    signer.ask(OWN, Request::Enter(Entry::default().into())).unwrap();
+    signer.ask(OWN, Request::Enter(MarkEntry::default().into())).unwrap();
     signer.retire(OWN, OWN);
     signer.network = real;
     assert!(signer.signs(OWN, signer.ticket()), "the voting key is gone");
@@ -273,7 +273,7 @@ fn s12_a_final_block_gets_a_commit_vote_only_between_an_accepted_loss_and_the_ne
     };
     let enter = |round, pledge| {
         let reach = Reach { round, certified: Rank::default() };
-        mark_after(Request::Enter(Entry { reach, pledge, ..Entry::default() }.into()));
+        mark_after(Request::Enter(MarkEntry { reach, pledge, ..MarkEntry::default() }.into()));
     };
     let timeout = Some(Pledge::Timeout(Timeout { round: Round(1), highest: Rank::default() }));
     enter(Round(1), timeout);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_ordering::{self as ordering, Anchor, Entry, Mark, Past};
+use tidewater_ordering::{self as ordering, Anchor, Mark, MarkEntry, Past};
 use tidewater_protocol::{
     Bundle, CommitVote, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer,
     Uptime, ValidatorIndex,
@@ -12,7 +12,7 @@ use tidewater_protocol::{
 #[derive(Debug)]
 pub enum Unsigned {
     /// For the mark, with what ordering has asked for. A guest's asks for nothing (S9).
-    Entry(Box<Entry>, Option<ordering::Unsigned>),
+    MarkEntry(Box<MarkEntry>, Option<ordering::Unsigned>),
     /// A proposal or a ticket.
     Ordering(ordering::Unsigned),
     /// A bundle whose batches are synced.
@@ -34,8 +34,10 @@ impl Unsigned {
     /// The bytes to sign.
     pub fn messages(&self, committee: &Committee) -> Vec<Vec<u8>> {
         match self {
-            Self::Entry(_, None) | Self::Polls(_) => Vec::new(),
-            Self::Entry(_, Some(it)) | Self::Ordering(it) => Vec::from_iter(it.message(committee)),
+            Self::MarkEntry(_, None) | Self::Polls(_) => Vec::new(),
+            Self::MarkEntry(_, Some(it)) | Self::Ordering(it) => {
+                Vec::from_iter(it.message(committee))
+            }
             Self::Bundle(bundle) => vec![committee.message(bundle)],
             Self::Results(votes) => votes.iter().map(|vote| committee.message(vote)).collect(),
             Self::Seal(vote) => vec![committee.message(vote)],
@@ -46,7 +48,7 @@ impl Unsigned {
 
     /// What a signer answers whose mark is in memory.
     pub fn sign(&self, mark: &mut Mark, key: &dyn Signer, committee: &Committee) -> Vec<Signature> {
-        if let Self::Entry(entry, _) = self {
+        if let Self::MarkEntry(entry, _) = self {
             let Ok(raised) = mark.after(entry) else { return Vec::new() };
             *mark = raised;
         }

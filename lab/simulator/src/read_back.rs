@@ -21,7 +21,7 @@ pub struct ReadBack {
     validator: ValidatorIndex,
     entries: Vec<Entry>,
     /// Pages that come after the entries, and have not been looked at.
-    read_ahead: VecDeque<Vec<tidewater_replica::Entry>>,
+    read_ahead: VecDeque<Vec<tidewater_replica::ProvenTransfer>>,
     /// How many of the entries belong to blocks that were read to their end.
     whole_length: usize,
     /// The blocks whose batches were all found.
@@ -136,7 +136,7 @@ impl ReadBack {
         while let Some(page) =
             read_ahead.pop_front().or_else(|| page_at(self.entries.len(), &process.reader))
         {
-            for tidewater_replica::Entry { transfer, receipt } in page {
+            for tidewater_replica::ProvenTransfer { transfer, receipt } in page {
                 let results = receipt.results.statement;
                 let ending = believe(receipt, transfer.id(), self.validator, world);
                 let Some(Ending::Settled { position, outcome }) = ending else { return };
@@ -161,6 +161,6 @@ impl ReadBack {
     }
 }
 
-fn page_at(position: usize, reader: &Reader) -> Option<Vec<tidewater_replica::Entry>> {
+fn page_at(position: usize, reader: &Reader) -> Option<Vec<tidewater_replica::ProvenTransfer>> {
     reader.log(Position(position as u64), PAGE).ok().filter(|page| !page.is_empty())
 }

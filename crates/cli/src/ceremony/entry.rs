@@ -12,7 +12,7 @@ use tidewater_protocol::{
 /// change an address, or pair one of the keys with another.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Entry {
+pub struct Application {
     network: String,
     member: Member,
     signature: Signature,
@@ -24,7 +24,7 @@ fn message(network: &str, member: &Member) -> Vec<u8> {
     codec::encode(&("tidewater genesis entry", network, member))
 }
 
-impl Entry {
+impl Application {
     pub fn sign(network: String, member: Member, keys: &ValidatorKeys) -> Self {
         let message = message(&network, &member);
         let key = keys.voting_key().expect("the keys have just been made");

@@ -18,7 +18,7 @@ use tidewater_node::{Network, NodeConfig, SignerConfig, ValidatorKeys};
 use tidewater_protocol::{Digest, Genesis, Member, PublicKey};
 
 use self::charter::Charter;
-use self::entry::Entry;
+use self::entry::Application;
 use crate::commands::signer;
 use crate::output::{self, Ending, Output};
 use crate::{files, wallet_file};
@@ -56,7 +56,7 @@ pub struct Join {
 impl Join {
     fn run(self, output: Output) -> anyhow::Result<()> {
         self.firm.set_up("entry.json", Vec::new(), output, |member, keys| {
-            Entry::sign(self.network, member, keys)
+            Application::sign(self.network, member, keys)
         })
     }
 }
@@ -173,7 +173,7 @@ impl Assemble {
         let charter: Charter = toml::from_str(&files::read(&self.charter)?)
             .with_context(|| format!("{} is not a charter", self.charter.display()))?;
         let member = |path: &PathBuf| {
-            let entry: Entry = files::read_json(path, "an entry")?;
+            let entry: Application = files::read_json(path, "an entry")?;
             entry.verify(&charter.name).with_context(|| format!("bad entry {}", path.display()))
         };
         let members = self.entries.iter().map(member).collect::<Result<_, _>>()?;
@@ -208,7 +208,8 @@ impl Check {
             "--hash does not match: its hash is {hash}"
         );
         for path in &self.entry {
-            let member = files::read_json::<Entry>(path, "an entry")?.verify(&genesis.name)?;
+            let member =
+                files::read_json::<Application>(path, "an entry")?.verify(&genesis.name)?;
             let is_listed = genesis.validators.contains(&member);
             ensure!(is_listed, "it does not hold the entry of {}", member.name);
         }

@@ -12,11 +12,11 @@ use tidewater_protocol::TransferId;
 use super::{MARGIN, ROUND};
 
 /// A transfer's deadline and id.
-type Entry = (Instant, TransferId);
+type DueTransfer = (Instant, TransferId);
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    pub entries: BTreeSet<Entry>,
+    pub entries: BTreeSet<DueTransfer>,
     /// The first and the latest of the ticks in a row at which it was not empty.
     seen: Option<(Instant, Instant)>,
 }
@@ -37,7 +37,7 @@ impl Backlog {
     }
 
     /// Those that could still be in time. A latency over the margin was a stall, and foretells nothing.
-    pub fn hopeful(&self, latency: Duration, now: Instant) -> Range<'_, Entry> {
+    pub fn hopeful(&self, latency: Duration, now: Instant) -> Range<'_, DueTransfer> {
         self.entries.range((now + (latency * 5 / 4).min(MARGIN), TransferId([0; 32]))..)
     }
 

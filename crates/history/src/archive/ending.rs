@@ -48,7 +48,7 @@ pub(super) struct Ending {
     pub committed: BTreeSet<BatchDigest>,
     /// Why a rebuild from it would have less than the data folder.
     pub flaw: Option<Error>,
-    entries: Vec<Entry>,
+    entries: Vec<UnsentItem>,
 }
 
 /// The blocks and batches in a stored ending.
@@ -115,7 +115,7 @@ impl Archive {
 }
 
 /// Batches are read only as they are sent.
-enum Entry {
+enum UnsentItem {
     Item(Box<Item>),
     Batch(BatchDigest),
 }
@@ -153,7 +153,7 @@ impl Ending {
         let back = (1..=ending.height.0).rev().map_while(|it| store.block(Height(it)).ok()?);
         let recent: Vec<_> = back.take_while(|block| block.timestamp() >= oldest).collect();
         named_in(&recent).for_each(|digest| _ = open.remove(&digest));
-        ending.entries.extend(open.into_iter().map(Entry::Batch));
+        ending.entries.extend(open.into_iter().map(UnsentItem::Batch));
         let votes = votes.into_iter().map(|it| (it.epoch, it.keep_until, it.body));
         ending.add(Item::Votes(votes.collect()));
         if is_stopping {
@@ -177,7 +177,7 @@ impl Ending {
             (self.height, next, *time) = (last.height(), last.height().next(), last.timestamp());
             self.add(Item::Blocks(blocks.clone(), proof));
             let new = &blocks[blocks.partition_point(|it| it.height() <= chunked)..];
-            self.entries.extend(named_in(new).map(Entry::Batch));
+            self.entries.extend(named_in(new).map(UnsentItem::Batch));
             let results = store.results_of(new)?;
             for block in new {
                 for digest in block.batches().iter().map(|it| it.digest()) {
@@ -195,7 +195,7 @@ impl Ending {
     }
 
     fn add(&mut self, item: Item) {
-        self.entries.push(Entry::Item(item.into()));
+        self.entries.push(UnsentItem::Item(item.into()));
     }
 
     fn require(&mut self, is_there: bool, what: &str) {
@@ -218,8 +218,8 @@ impl Ending {
     /// Takes its items. That may find a flaw too.
     pub fn items(&mut self, store: &Store) -> impl Iterator<Item = Result<Item, Error>> {
         std::mem::take(&mut self.entries).into_iter().filter_map(|entry| match entry {
-            Entry::Item(item) => Some(Ok(*item)),
-            Entry::Batch(digest) => {
+            UnsentItem::Item(item) => Some(Ok(*item)),
+            UnsentItem::Batch(digest) => {
                 self.excuse(store.batch(digest)).map(|it| it?.map(Item::Batch)).transpose()
             }
         })

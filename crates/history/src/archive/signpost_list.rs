@@ -40,7 +40,7 @@ pub(super) struct Summary {
 }
 
 /// A signpost, or the first of a child, with the number of that child's block.
-type Entry = (Signpost, u64);
+type Pointer = (Signpost, u64);
 
 pub(super) struct List<'a> {
     archive: &'a Archive,
@@ -98,7 +98,7 @@ impl<'a> List<'a> {
     }
 
     /// All of its signposts, a block at a time.
-    pub fn all(&self, summary: Summary) -> impl Iterator<Item = Result<Vec<Entry>, Error>> {
+    pub fn all(&self, summary: Summary) -> impl Iterator<Item = Result<Vec<Pointer>, Error>> {
         let (mut piece, mut last) = (Bytes::new(), Signpost::default());
         (0..summary.blocks).map(move |number| {
             if number.is_multiple_of(PIECE_BLOCKS) {
@@ -179,7 +179,7 @@ struct OpenBlock {
 impl Tree {
     /// An entry is the gap from the account's last position, or else from the list's start and then
     /// the gap from the last account. Its lowest bit says which.
-    fn push(&mut self, level: usize, (signpost, child): Entry) {
+    fn push(&mut self, level: usize, (signpost, child): Pointer) {
         if self.open.len() == level {
             self.open.push(OpenBlock::default());
         } else if HEAD_BYTES + self.open[level].bytes.len() + MOST_ENTRY_BYTES > BLOCK_BYTES {
@@ -201,7 +201,7 @@ impl Tree {
             (if *count == 0 { signpost } else { *first }, signpost, *count + 1);
     }
 
-    fn close(&mut self, level: usize) -> Entry {
+    fn close(&mut self, level: usize) -> Pointer {
         let OpenBlock { first, count, bytes, .. } = std::mem::take(&mut self.open[level]);
         let mut body = [codec::encode(&(level as u8, count)), bytes].concat();
         body.resize(BLOCK_BYTES - size_of::<u64>(), 0);
@@ -226,7 +226,7 @@ impl Tree {
 }
 
 /// A block's level and entries.
-fn decode(block: &[u8], start: Position) -> Option<(u8, Vec<Entry>)> {
+fn decode(block: &[u8], start: Position) -> Option<(u8, Vec<Pointer>)> {
     let (checksum, mut body) = block.split_first_chunk()?;
     (XxHash3_64::oneshot(body).to_le_bytes() == *checksum).then_some(())?;
     let (level, count) = <(u8, u16)>::deserialize(&mut body).ok()?;

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use tidewater_protocol::{BookClaim, Head, Leg, Reference, Rejection, Signatory, WalletId};
 
-use super::{Entry, Failure, Request, is_signing_key};
+use super::{Failure, Posting, Request, is_signing_key};
 use crate::BookNumber;
 use crate::wallet_hash::WalletHash;
 
@@ -16,7 +16,7 @@ pub(crate) struct Claim {
     pub key: Reference,
 }
 
-impl Entry<'_> {
+impl Posting<'_> {
     /// If an order claims, every key that has signed it must be its wallet's, before any book is touched.
     pub(super) fn check_keys(&self, request: &Request, legs: &[Leg]) -> Result<(), Failure> {
         let is_wrong = |&&signer: &&Signatory| {

@@ -4,12 +4,12 @@ use smallvec::SmallVec;
 use tidewater_protocol::{AddedParameter, HoldTerms, Leg, Rejection, TransferId};
 
 use super::spending::{Charges, Spender};
-use super::{Entry, Failure, Request, check_parties, check_thawed, has_signed};
+use super::{Failure, Posting, Request, check_parties, check_thawed, has_signed};
 use crate::accounts::AccountNumber;
 use crate::holds::{Hold, Makers};
 use crate::wallet_hash::WalletHash;
 
-impl Entry<'_> {
+impl Posting<'_> {
     /// E25.
     pub(super) fn place(&mut self, request: &Request, terms: &HoldTerms) -> Result<(), Failure> {
         if terms.expiry < self.timestamp {

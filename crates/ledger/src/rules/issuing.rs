@@ -2,11 +2,11 @@
 
 use tidewater_protocol::{Currency, Leg, Rejection, WalletId};
 
-use super::{Entry, Request, has_signed};
+use super::{Posting, Request, has_signed};
 use crate::controls::Freeze;
 use crate::wallet_hash::WalletHash;
 
-impl Entry<'_> {
+impl Posting<'_> {
     /// E18.
     pub(super) fn freeze(
         &mut self,

@@ -29,7 +29,7 @@ use crate::undo_log::UndoLog;
 use crate::wallet_hash::WalletHash;
 
 /// The state that one position may change, and the undo log in which that position has begun.
-pub(crate) struct Entry<'a> {
+pub(crate) struct Posting<'a> {
     pub accounts: &'a mut Accounts,
     pub controls: &'a mut Controls,
     pub holds: &'a mut Holds,
@@ -93,7 +93,7 @@ fn has_signed(
     })
 }
 
-impl Entry<'_> {
+impl Posting<'_> {
     pub fn perform(&mut self, request: &Request, action: &Action) -> Outcome {
         let outcome = self.act(request, action);
         if let Some(is_paid) = action.pays_keys(outcome) {

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use tidewater_protocol::{HoldTerms, Leg, Rejection, Signatory, WalletId};
 
-use super::{Entry, Failure, Request, has_signed};
+use super::{Failure, Posting, Request, has_signed};
 use crate::Fingerprint;
 use crate::controls::Control;
 use crate::policy::Approvals;
@@ -29,7 +29,7 @@ impl Request<'_> {
     }
 }
 
-impl Entry<'_> {
+impl Posting<'_> {
     pub(super) fn is_guarded(&self, control: &Control) -> bool {
         self.references.guards(control, self.timestamp)
     }

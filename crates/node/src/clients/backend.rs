@@ -18,7 +18,7 @@ use tidewater_protocol::{
     Timestamp, Transfer, TransferId, Uptime, WalletId,
 };
 use tidewater_replica::{
-    self as replica, BookOrigin, BookRead, Entry, ReadError, Reader, UnprovenEntry,
+    self as replica, BookOrigin, BookRead, ProvenTransfer, ReadError, Reader, UnprovenEntry,
 };
 use tidewater_validator::Input;
 
@@ -490,7 +490,7 @@ fn if_signed<T>(read: Result<T, ReadError>) -> Result<Option<T>, ReadError> {
     }
 }
 
-fn proven(entries: Vec<Entry>) -> Vec<LogRecord> {
+fn proven(entries: Vec<ProvenTransfer>) -> Vec<LogRecord> {
     entries.into_iter().map(|it| LogRecord::proven(it.transfer, it.receipt)).collect()
 }
 

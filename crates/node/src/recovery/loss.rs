@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_history::{Shelf, Table};
-use tidewater_ordering::{Anchor, Entry, Mark, Reach};
+use tidewater_ordering::{Anchor, Mark, MarkEntry, Reach};
 use tidewater_protocol::{BlockRef, Cut, Digest, Epoch, Epochs, Height, Rank, Timestamp};
 use tidewater_replica::Replica;
 use tidewater_signer::Request;
@@ -140,7 +140,8 @@ fn reset_mark(
     if let Occasion::Loss { .. } = occasion {
         // A folder that is restored or emptied after this must not answer the roll call (S11).
         let reach = Reach { round: Mark::ACCEPTED, certified: highest_rank(&store)? };
-        let entry = Entry { epoch, anchor, known_anchor: anchor, reach, ..Entry::default() };
+        let entry =
+            MarkEntry { epoch, anchor, known_anchor: anchor, reach, ..MarkEntry::default() };
         mark_after(Request::Enter(entry.into()))?;
     }
     outcome

@@ -20,7 +20,7 @@ use crate::view::View;
 const MAX_PER_AUTHOR: usize = 4;
 
 #[derive(Debug)]
-struct Entry {
+struct HeldBundle {
     certificate: BundleCertificate,
     batches: Vec<BatchKey>,
     held_since: Uptime,
@@ -31,7 +31,7 @@ struct Entry {
     is_extended: bool,
 }
 
-impl Entry {
+impl HeldBundle {
     fn bundle(&self) -> &Bundle {
         &self.certificate.statement
     }
@@ -46,7 +46,7 @@ impl Entry {
 #[derive(Debug, Default)]
 pub(crate) struct Bundles {
     /// Verified, by author and date, until one as new is committed.
-    held: BTreeMap<ValidatorIndex, BTreeMap<Timestamp, Entry>>,
+    held: BTreeMap<ValidatorIndex, BTreeMap<Timestamp, HeldBundle>>,
     intake: Intake,
     /// The draw of the last election.
     draw: u64,
@@ -98,7 +98,7 @@ impl Bundles {
         let Bundle { author, sealed_at, ref batches, .. } = certificate.statement;
         let batches = batches.iter().map(BatchKey::of).collect();
         let (is_passed, since, is_extended) = (false, None, false);
-        let entry = Entry { certificate, batches, held_since, is_passed, since, is_extended };
+        let entry = HeldBundle { certificate, batches, held_since, is_passed, since, is_extended };
         let held = self.held.entry(author).or_default();
         held.entry(sealed_at).or_insert(entry);
         if held.len() > MAX_PER_AUTHOR {
@@ -130,7 +130,7 @@ impl Bundles {
 
     pub fn may_fill(&self, chain: &Chain, view: &View, out: &mut Outbox) -> bool {
         let ahead = view.horizon().since(view.clocks.ledger);
-        let mut uncovered = self.entries().map(Entry::bundle).filter(|it| !chain.covers(it));
+        let mut uncovered = self.entries().map(HeldBundle::bundle).filter(|it| !chain.covers(it));
         uncovered.any(|bundle| out.is_due(view.clocks.uptime_at(bundle.sealed_at - ahead)))
     }
 
@@ -138,7 +138,7 @@ impl Bundles {
     /// it may stand for an older one that a follower is timing.
     pub fn select(&self, timestamp: Timestamp, chain: &Chain) -> Vec<Bundled> {
         let newest = self.held.values().filter_map(|held| held.range(..=timestamp).next_back());
-        let bundled = |(_, entry): (_, &Entry)| Bundled {
+        let bundled = |(_, entry): (_, &HeldBundle)| Bundled {
             certificate: entry.certificate.clone(),
             ordered: chain.left_to_order(entry.bundle(), timestamp),
         };
@@ -201,7 +201,7 @@ impl Bundles {
         }
     }
 
-    fn reopen(&mut self, change: impl Fn(&mut Entry)) {
+    fn reopen(&mut self, change: impl Fn(&mut HeldBundle)) {
         for entry in self.held.values_mut().flat_map(BTreeMap::values_mut) {
             entry.is_passed = false;
             change(entry);
@@ -233,7 +233,7 @@ impl Bundles {
         })
     }
 
-    fn entries(&self) -> impl Iterator<Item = &Entry> {
+    fn entries(&self) -> impl Iterator<Item = &HeldBundle> {
         self.held.values().flat_map(BTreeMap::values)
     }
 }

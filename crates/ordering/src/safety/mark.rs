@@ -70,7 +70,7 @@ impl Anchor {
 
 /// What a validator asks its signer to note, once its own record of it is synced (S5).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Entry {
+pub struct MarkEntry {
     /// The epoch in which it signs.
     pub epoch: Epoch,
     /// Its handovers.
@@ -146,8 +146,8 @@ impl Mark {
     }
 
     /// S10: the mark that must be synced before the pledge of `entry` is signed, if it may be.
-    pub fn after(&self, entry: &Entry) -> Result<Self, Unsafe> {
-        let Entry { epoch, anchor, reach, .. } = *entry;
+    pub fn after(&self, entry: &MarkEntry) -> Result<Self, Unsafe> {
+        let MarkEntry { epoch, anchor, reach, .. } = *entry;
         let knows_of_loss = self.loss.is_none() || self.loss == entry.known_loss;
         if !knows_of_loss || !self.recorded_in(epoch).counts_itself(reach) {
             return Err(Unsafe::Forgotten);

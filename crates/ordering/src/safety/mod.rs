@@ -17,7 +17,7 @@ use tidewater_protocol::{
     Verified, Vote,
 };
 
-pub use mark::{Anchor, Entry, Mark, Pledge};
+pub use mark::{Anchor, Mark, MarkEntry, Pledge};
 pub use memory::Past;
 pub use rules::{Ground, Rules, Unsafe};
 

@@ -14,7 +14,7 @@ use tidewater_protocol::{
 };
 
 use super::entries::{Present, Reading};
-use super::{Entry, ReadError, Reader, UnprovenEntry};
+use super::{ProvenTransfer, ReadError, Reader, UnprovenEntry};
 
 /// Records that are this near to each other are read together. They mostly share their hashing.
 const NEAR_POSITIONS: u64 = 32;
@@ -186,7 +186,7 @@ impl Reader {
         wallet: WalletId,
         positions: &[Position],
         has_time: impl Fn() -> bool,
-    ) -> Result<Vec<Entry>, ReadError> {
+    ) -> Result<Vec<ProvenTransfer>, ReadError> {
         self.signed_by(wallet, positions, has_time, Self::proven)
     }
 

@@ -4,7 +4,7 @@ use tidewater_history::Run;
 use tidewater_ledger::Link;
 use tidewater_protocol::{Currency, Height, Inclusion, Position, Receipt, TransferId, WalletId};
 
-use super::{Entry, ReadError, Reader, UnprovenEntry};
+use super::{ProvenTransfer, ReadError, Reader, UnprovenEntry};
 use crate::shared::Shared;
 
 /// A page of the log ends once its batches add up to this. An author can fill a batch with repeats,
@@ -25,7 +25,7 @@ pub(super) enum Reading {
 
 /// One page of the transfers that moved a wallet's money in one currency.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Statement<E = Entry> {
+pub struct Statement<E = ProvenTransfer> {
     /// Newest first.
     pub entries: Vec<E>,
     /// The cursor for the next page, unless this one reaches the wallet's first transfer.
@@ -69,7 +69,7 @@ impl Reader {
     }
 
     /// The entry at `position`.
-    pub fn entry(&self, position: Position) -> Result<Entry, ReadError> {
+    pub fn entry(&self, position: Position) -> Result<ProvenTransfer, ReadError> {
         let run = self.shared.run(position, 1)?;
         self.proven(&run, Reading::OneEntry)?.pop().ok_or(ReadError::Behind)
     }
@@ -77,7 +77,7 @@ impl Reader {
     /// Up to `limit` consecutive entries. The page ends early where the log or its signatures end,
     /// or once it has cost enough. But it is empty only at the end of the log: others may have
     /// acked what we cannot prove.
-    pub fn log(&self, from: Position, limit: usize) -> Result<Vec<Entry>, ReadError> {
+    pub fn log(&self, from: Position, limit: usize) -> Result<Vec<ProvenTransfer>, ReadError> {
         self.page(from, limit, Self::proven)
     }
 
@@ -111,9 +111,13 @@ impl Reader {
         Ok(page)
     }
 
-    pub(super) fn proven(&self, run: &Run, reading: Reading) -> Result<Vec<Entry>, ReadError> {
+    pub(super) fn proven(
+        &self,
+        run: &Run,
+        reading: Reading,
+    ) -> Result<Vec<ProvenTransfer>, ReadError> {
         let results = self.proof(run.results(), reading == Reading::Onwards)?;
-        let entry = |index| Entry {
+        let entry = |index| ProvenTransfer {
             transfer: run.transfer(index),
             receipt: Receipt { inclusion: run.inclusion(index), results: results.clone() },
         };

@@ -3,13 +3,13 @@
 use tidewater_ledger::{Sighting, fingerprint};
 use tidewater_protocol::{Expired, TransferId};
 
-use super::{Entry, ReadError, Reader};
+use super::{ProvenTransfer, ReadError, Reader};
 
 /// What became of a transfer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup {
     /// It is in the log.
-    Settled(Box<Entry>),
+    Settled(Box<ProvenTransfer>),
     /// It is not in the log and never will be. The validator may sign this.
     Expired(Expired),
     /// It is not in the log yet, and may still enter it.

@@ -39,7 +39,7 @@ pub struct Reader {
 
 /// A transfer in the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
+pub struct ProvenTransfer {
     /// Its own bytes.
     pub transfer: Transfer,
     /// What became of it.

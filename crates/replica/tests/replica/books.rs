@@ -8,7 +8,7 @@ use tidewater_protocol::{
     Action, BookClaim, BookEntry, Currency, Head, Height, Order, Outcome, Position, Reference,
     Transfer, TransferOrder, WalletId,
 };
-use tidewater_replica::{BookOrigin, BookRead, Entry, ReadError};
+use tidewater_replica::{BookOrigin, BookRead, ProvenTransfer, ReadError};
 use tidewater_storage::Disk;
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Assignment, Write};
@@ -125,7 +125,7 @@ fn reads_like(rig: &Rig, peer: &Rig) -> bool {
     read.is_ok()
 }
 
-fn position(entry: &Entry) -> Position {
+fn position(entry: &ProvenTransfer) -> Position {
     entry.receipt.entry().position
 }
 
@@ -139,7 +139,7 @@ fn a_book_has_what_the_log_says_whatever_the_size_of_its_pages() {
         let (wallet, openings) =
             (history.network.wallet(number), book.partition_point(|it| it.key().is_none()));
         let is_entered =
-            |it: &&Entry| number <= QUIET || (number != PLAIN && position(it) >= opened);
+            |it: &&ProvenTransfer| number <= QUIET || (number != PLAIN && position(it) >= opened);
         let entered = log.iter().filter(is_entered).flat_map(|it| {
             it.transfer.book_entries(wallet, position(it), it.receipt.entry().outcome)
         });
@@ -166,7 +166,7 @@ fn an_opening_entry_leads_to_exactly_the_earlier_debits() {
     let opened = rig.reader().results_at(Height(OPENING)).unwrap().first_position;
     for entry in read_book(&rig, LATE, (0, 50), None).unwrap() {
         let Some((currency, count)) = entry.earlier_debits() else { continue };
-        let is_debit = |it: &&Entry| it.transfer.debits(wallet, currency);
+        let is_debit = |it: &&ProvenTransfer| it.transfer.debits(wallet, currency);
         let earlier = log[..opened.0 as usize].iter().rev().filter(is_debit);
         let page = rig.reader().debits((wallet, currency), Some(entry.position()), 100).unwrap();
         assert!(page.entries.iter().eq(earlier) && page.next.is_none());

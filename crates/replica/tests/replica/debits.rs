@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_protocol::{
     Currency, Height, Position, Reference, Transfer, TransferOrder, WalletId,
 };
-use tidewater_replica::{Entry, ReadError, Reader};
+use tidewater_replica::{ProvenTransfer, ReadError, Reader};
 use tidewater_testkit::START;
 
 use crate::history::History;
@@ -38,11 +38,11 @@ fn flooded() -> History {
     history
 }
 
-fn position(entry: &Entry) -> Position {
+fn position(entry: &ProvenTransfer) -> Position {
     entry.receipt.entry().position
 }
 
-fn all_debits(reader: &Reader, account: (WalletId, Currency), limit: usize) -> Vec<Entry> {
+fn all_debits(reader: &Reader, account: (WalletId, Currency), limit: usize) -> Vec<ProvenTransfer> {
     let (mut debits, mut cursor) = (Vec::new(), reader.latest_debit(account).unwrap());
     while cursor.is_some() {
         let page = reader.debits(account, cursor, limit).unwrap();

@@ -12,7 +12,7 @@ use tidewater_protocol::{
     Committee, Currency, Document, Epoch, Epochs, GenesisError, Governance, GovernanceEntry,
     Height, Member, Parameters, Position, Ready, Signature, Transfer, Verified, Verifier,
 };
-use tidewater_replica::{Entry, Error, Replica, UnprovenEntry};
+use tidewater_replica::{Error, ProvenTransfer, Replica, UnprovenEntry};
 use tidewater_storage::{Disk, Identity, Options, Store};
 use tidewater_testkit::TestNetwork;
 use tidewater_validator::{Carryover, Missing, VotingRecord, Write};
@@ -253,8 +253,8 @@ fn h8_old_entries_without_proofs_need_no_new_signatures() {
     let history = history();
     let (mut rig, handover) = at_the_end(&history);
     let wallet = history.network.wallet(4);
-    let unproven = |entries: Vec<Entry>| -> Vec<_> {
-        let strip = |Entry { transfer, receipt }| {
+    let unproven = |entries: Vec<ProvenTransfer>| -> Vec<_> {
+        let strip = |ProvenTransfer { transfer, receipt }| {
             let (entry, results) = (receipt.inclusion.entry, receipt.results.statement.results);
             UnprovenEntry { transfer, entry, results }
         };
@@ -278,7 +278,7 @@ fn h8_an_old_statement_with_proofs_needs_no_new_certificate_for_each_block() {
     enter(&mut rig, &handover);
     let page = rig.reader().statement(history.network.wallet(4), Currency::USD, None, 200).unwrap();
     assert!(page.entries.len() > 1 && page.next.is_none());
-    for Entry { transfer, receipt } in page.entries {
+    for ProvenTransfer { transfer, receipt } in page.entries {
         receipt.verify(transfer.id(), rig.reader().epochs().newest()).unwrap();
     }
     assert_eq!(rig.replica.keeper.take_missing(), []);

@@ -3,7 +3,7 @@
 use tidewater_protocol::{
     Action, Basis, Currency, Epoch, Expired, Height, Outcome, Position, ValidatorIndex,
 };
-use tidewater_replica::{Entry, Lookup, ReadError, Screening};
+use tidewater_replica::{Lookup, ProvenTransfer, ReadError, Screening};
 use tidewater_testkit::OPENING_BALANCE;
 use tidewater_validator::{Execution, Loaded, Read};
 
@@ -174,12 +174,12 @@ fn e12_a_statement_lists_every_movement_once_and_adds_up_to_the_balance() {
             let Some(next) = page.next else { break };
             cursor = Some(next);
         }
-        let moved_it = |Entry { transfer, receipt }: &Entry| {
+        let moved_it = |ProvenTransfer { transfer, receipt }: &ProvenTransfer| {
             receipt.entry().outcome == Outcome::Applied && transfer.touches(wallet, Currency::USD)
         };
         assert_eq!(entries, Vec::from_iter(rig.whole_log().into_iter().rev().filter(moved_it)));
 
-        let total = entries.iter().rev().fold(opening, |total, Entry { transfer, .. }| {
+        let total = entries.iter().rev().fold(opening, |total, ProvenTransfer { transfer, .. }| {
             let leg = transfer.plain_leg().unwrap();
             let amount_if = |party| if party == wallet { leg.amount } else { 0 };
             total + amount_if(leg.to) - amount_if(leg.from)
@@ -201,7 +201,7 @@ fn e19_an_old_balance_is_told_to_whoever_names_the_next_movement_and_no_other() 
         let then = Rig::at(&history, height);
         for wallet in [0, 9, 22, 99].map(|number| history.network.wallet(number)) {
             let truth = then.reader().balance(wallet, Currency::USD, None).unwrap();
-            let moves_it_later = |Entry { transfer, receipt }: &&Entry| {
+            let moves_it_later = |ProvenTransfer { transfer, receipt }: &&ProvenTransfer| {
                 receipt.results.statement.height > Height(height)
                     && receipt.entry().outcome == Outcome::Applied
                     && transfer.touches(wallet, Currency::USD)

@@ -8,7 +8,9 @@ use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
 use tidewater_protocol::{
     Basis, Cut, CutNumber, Epoch, Height, Position, Transfer, ValidatorIndex,
 };
-use tidewater_replica::{Entry, Error, Lookup, ReadError, Reader, Repairer, Replica, Tally};
+use tidewater_replica::{
+    Error, Lookup, ProvenTransfer, ReadError, Reader, Repairer, Replica, Tally,
+};
 use tidewater_storage::{Disk, Identity, Options, Store};
 use tidewater_validator::{
     Assignment, Description, Executed, Execution, HistoryReply, HistoryRequest, Input, Loaded,
@@ -292,7 +294,7 @@ impl<'a> Rig<'a> {
         }
     }
 
-    pub fn whole_log(&self) -> Vec<Entry> {
+    pub fn whole_log(&self) -> Vec<ProvenTransfer> {
         self.reader().log(Position(0), usize::MAX).unwrap()
     }
 

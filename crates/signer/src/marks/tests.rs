@@ -1,7 +1,7 @@
 use std::fs::{self, File};
 
 use tempfile::TempDir;
-use tidewater_ordering::{Entry, Ground, Pledge, Timeout};
+use tidewater_ordering::{Ground, MarkEntry, Pledge, Timeout};
 use tidewater_protocol::{
     BlockDigest, BlockRef, Digest, Epoch, Height, LinkKey, Rank, Round, Vote,
 };
@@ -126,7 +126,7 @@ fn s10_keys_have_a_mark_in_each_network_and_no_caller_crowds_one_out() {
     keys.add(caller, Some([4; 32])).unwrap();
     let desk = Desk::new(keys, folder.open());
     let pledge = Some(Pledge::Timeout(Timeout { round: Round(1), highest: Rank::default() }));
-    let enter = [Request::Enter(Entry { pledge, ..Entry::default() }.into())];
+    let enter = [Request::Enter(MarkEntry { pledge, ..MarkEntry::default() }.into())];
     let others = (2..=MAX_NETWORKS + 2).map(|it| TestNetwork::new(it).committee.network());
     let replies = others.flat_map(|it| desk.answer(caller, it, &enter)).flatten();
     let signed = replies.flat_map(crate::Reply::into_signatures).count();
@@ -149,7 +149,7 @@ fn s10_nothing_is_signed_or_said_while_the_mark_cannot_be_written() {
     keys.add(caller, Some([4; 32])).unwrap();
     let desk = Desk::new(keys, folder.open());
     let pledge = Some(Pledge::Timeout(Timeout { round: Round(1), highest: Rank::default() }));
-    let enter = [Request::Enter(Entry { pledge, ..Entry::default() }.into())];
+    let enter = [Request::Enter(MarkEntry { pledge, ..MarkEntry::default() }.into())];
     let read_only = File::open(folder.0.path().join(Marks::FILE)).unwrap();
     let writable = std::mem::replace(&mut desk.marks.lock().file.file, read_only);
     assert!(desk.answer(caller, network(), &enter).is_err());
@@ -185,7 +185,7 @@ fn a_slot_keeps_its_format() {
         ..Vote::root(&TestNetwork::new(1).committee)
     };
     let pledge = Some(Pledge::Vote(vote(8), block(7).digest, Ground::Certified(vote(7))));
-    let entry = Entry { epoch: Epoch(3), anchor: at(3).anchor, pledge, ..Entry::default() };
+    let entry = MarkEntry { epoch: Epoch(3), anchor: at(3).anchor, pledge, ..MarkEntry::default() };
     let folder = Folder::new();
     let mut marks = folder.open();
     marks

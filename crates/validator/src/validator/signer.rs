@@ -1,6 +1,6 @@
 //! Which part hears of each answer of the signer, and what its mark changes (S7 to S10).
 
-use tidewater_ordering::{self as ordering, Anchor, Entry, Ordering};
+use tidewater_ordering::{self as ordering, Anchor, MarkEntry, Ordering};
 use tidewater_protocol::{Epoch, Signature};
 
 use super::Validator;
@@ -15,8 +15,8 @@ impl Validator {
     ) {
         let first = signatures.first().copied();
         match unsigned {
-            Unsigned::Entry(_, None) => {}
-            Unsigned::Entry(_, Some(it)) | Unsigned::Ordering(it) => {
+            Unsigned::MarkEntry(_, None) => {}
+            Unsigned::MarkEntry(_, Some(it)) | Unsigned::Ordering(it) => {
                 self.order(|ordering, now, out| ordering.on_signed(now, it, first, out));
             }
             Unsigned::Bundle(bundle) => {
@@ -86,23 +86,29 @@ impl Validator {
         let above_fence = self.ordering.as_ref().and_then(Ordering::rejoined_at);
         let is_current = above_fence.is_some_and(|first| self.chain.executed().height >= first);
         let (fence, reach, pledge) = (held.fence, held.reach, held.pledge);
-        let entry = Entry { fence, reach, pledge, is_current, ..self.entry() };
-        Unsigned::Entry(entry.into(), Some(unsigned))
+        let entry = MarkEntry { fence, reach, pledge, is_current, ..self.entry() };
+        Unsigned::MarkEntry(entry.into(), Some(unsigned))
     }
 
     /// S9: the epoch had not ended when the mark was lost, so we have signed in no later one.
     pub(super) fn guests_entry(&self) -> Unsigned {
         let entry =
-            Entry { epoch: self.committee.epoch().next(), is_current: true, ..self.entry() };
-        Unsigned::Entry(entry.into(), None)
+            MarkEntry { epoch: self.committee.epoch().next(), is_current: true, ..self.entry() };
+        Unsigned::MarkEntry(entry.into(), None)
     }
 
-    fn entry(&self) -> Entry {
+    fn entry(&self) -> MarkEntry {
         let epoch = self.committee.epoch();
         let marked = self.signer.anchor().unwrap_or_default();
         let [anchor, known_anchor] =
             [epoch, marked.epoch].map(|epoch| self.anchor_of(epoch).unwrap_or_default());
-        Entry { epoch, anchor, known_anchor, known_loss: self.signer.loss(), ..Entry::default() }
+        MarkEntry {
+            epoch,
+            anchor,
+            known_anchor,
+            known_loss: self.signer.loss(),
+            ..MarkEntry::default()
+        }
     }
 
     /// It could not vote if it were given a seat, so it must not ask for one yet (S9).

@@ -177,7 +177,7 @@ fn s9_a_guest_that_has_executed_the_last_block_renews_no_mark_whoever_answers() 
             actions.extend(hear(&mut guest, member, Message::ReadIndex(reply)));
         }
         assert_eq!(
-            actions.iter().any(|it| matches!(it, Action::Sign(Unsigned::Entry(..)))),
+            actions.iter().any(|it| matches!(it, Action::Sign(Unsigned::MarkEntry(..)))),
             renews
         );
     }
@@ -197,7 +197,7 @@ fn s9_a_guest_without_a_mark_declares_nothing_until_a_quorum_has_answered_it() {
         let reply = ReadIndexMessage::Reply(START_UPTIME, Height(height));
         let actions = hear(&mut guest, member, Message::ReadIndex(reply));
         actions.into_iter().find_map(|action| match action {
-            Action::Sign(Unsigned::Entry(entry, _)) => lost().after(&entry).ok(),
+            Action::Sign(Unsigned::MarkEntry(entry, _)) => lost().after(&entry).ok(),
             _ => None,
         })
     });

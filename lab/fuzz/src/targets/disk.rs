@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use borsh::BorshDeserialize;
 use tidewater_lab_disk::{Image, MemoryDisk};
 use tidewater_protocol::{Position, ValidatorIndex};
-use tidewater_replica::{Entry, Error};
+use tidewater_replica::{Error, ProvenTransfer};
 use tidewater_storage::Disk;
 use tidewater_testkit::START;
 
@@ -18,7 +18,7 @@ const OWNER: ValidatorIndex = ValidatorIndex(1);
 const MOST_INJURIES: usize = 32;
 
 /// The folder at the end of the story, and its log.
-static SOUND: LazyLock<(Image, Vec<Entry>)> = LazyLock::new(|| {
+static SOUND: LazyLock<(Image, Vec<ProvenTransfer>)> = LazyLock::new(|| {
     let cluster = Cluster::run(&mut |_, _| None);
     let member = &cluster.members[OWNER.as_usize()];
     member.store.sync().expect("the disk is sound");

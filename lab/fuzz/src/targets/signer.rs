@@ -1,7 +1,7 @@
 //! Frames between a validator and its signer. Each has one encoding, and gets one reply. No pledge
 //! is signed unless the mark covers it.
 
-use tidewater_ordering::{Anchor, Entry, Ground, Pledge, Timeout};
+use tidewater_ordering::{Anchor, Ground, MarkEntry, Pledge, Timeout};
 use tidewater_protocol::{CommitVote, Expired, Kind, LinkKey, Rank, Round, Vote, codec};
 use tidewater_signer::{Desk, Keys, Marks, Reply, Request, Step, take_frame};
 use tidewater_testkit::START;
@@ -26,8 +26,8 @@ pub fn examples() -> Vec<Vec<u8>> {
         Pledge::CommitVote(CommitVote(block.reference())),
         Pledge::Timeout(Timeout { round: Round(1), highest: Rank::default() }),
     ];
-    let entries =
-        pledges.map(|it| Request::Enter(Entry { pledge: Some(it), ..Entry::default() }.into()));
+    let entries = pledges
+        .map(|it| Request::Enter(MarkEntry { pledge: Some(it), ..MarkEntry::default() }.into()));
     let handover = NETWORK.hand_over(committee, 1, &[1], |_| {});
     let others = [
         Request::Status,

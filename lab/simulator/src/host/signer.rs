@@ -29,7 +29,7 @@ impl HostSigner {
 
     /// When the answer to a request comes.
     pub fn answers_at(now: Timestamp, unsigned: &Unsigned, sync_us: u64) -> Timestamp {
-        let sync_us = if matches!(unsigned, Unsigned::Entry(..)) { sync_us } else { 0 };
+        let sync_us = if matches!(unsigned, Unsigned::MarkEntry(..)) { sync_us } else { 0 };
         now + ROUND_TRIP + Duration::from_micros(sync_us)
     }
 

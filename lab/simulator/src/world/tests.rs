@@ -24,7 +24,7 @@ fn loaded(scenario: &Scenario) -> (World<'_>, Load) {
     (world, load)
 }
 
-fn first_entry(world: &World<'_>) -> tidewater_replica::Entry {
+fn first_entry(world: &World<'_>) -> tidewater_replica::ProvenTransfer {
     world.hosts[0].awake().unwrap().reader.log(Position(0), 1).unwrap().remove(0)
 }
 
