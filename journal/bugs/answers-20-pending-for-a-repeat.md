@@ -12,7 +12,7 @@ The Rust SDK takes it like "pending". No SDK, nor the gateway or the command, en
 
 **`busy` and `over_limit`** can still meet a repeat. They are flow control: the request was not served, and they say nothing of the transfer. Looking first would give every client work without a limit.
 
-**Tests.** `c9_a_validator_that_has_yet_to_notice_its_lag_calls_no_repeat_of_an_acked_transfer_pending`, `c9_nor_on_a_stream`, `c9_requests_that_wait_together_share_one_poll`,
+**Tests.** `c9_a_validator_that_has_yet_to_notice_its_lag_calls_no_repeat_of_an_acked_transfer_pending`, `c9_a_validator_that_lags_calls_no_repeat_of_an_acked_transfer_pending_on_a_stream`, `c9_requests_that_wait_together_share_one_poll`,
 and `c9_a_wait_ends_with_pending_only_if_the_log_lacked_the_transfer_after_a_poll`. The simulator and the independent check now fail on such a "pending".
 
 **Cost.** With `"wait_ms": 0` the answer takes a round trip to a quorum, or 2 s at a validator that lags. A wait that is shorter than two round trips often ends with "behind".

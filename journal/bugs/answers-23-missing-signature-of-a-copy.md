@@ -8,7 +8,7 @@ The reason is not final, so a client that keeps the rules did not pay twice.
 
 **Fix.** All three places ask `Reason::is_about_signatures`. The Python SDK already sent a different copy after any refusal.
 
-**Tests.** `a_sound_payment_never_gets_the_missing_signature_of_its_copy` and `nor_does_it_get_that_missing_signature_on_a_stream`. `a_sound_transfer_is_not_refused_for_the_signature_of_its_copy` now tries both reasons.
+**Tests.** `a_sound_payment_never_gets_the_missing_signature_of_its_copy` and `a_sound_payment_on_a_stream_never_gets_the_missing_signature_of_its_copy`. `a_sound_transfer_is_not_refused_for_the_signature_of_its_copy` now tries both reasons.
 The planted bug is `refused-for-an-unsigned-copy`.
 
 **Cost.** Of several partly signed copies on a stream, all but the last hear "behind".

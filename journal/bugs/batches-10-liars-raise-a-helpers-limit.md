@@ -6,7 +6,7 @@
 
 **Fix.** For helping, it goes by the author in place 2f+1. Its peers' figure is no less than that, whatever liars show to whom.
 
-**Test.** `greed::d20_nor_do_those_of_f_liars_that_look_busy_only_to_the_helper` failed before.
+**Test.** `greed::d20_parcels_of_f_liars_that_look_busy_only_to_a_helper_do_not_have_it_muted` failed before.
 
 **Cost.** On small machines, a hot spot gets more than the least help only once 2f+1 validators are busy with it. We did not measure that.
 

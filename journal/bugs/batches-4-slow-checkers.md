@@ -1,7 +1,7 @@
 # batches-4: slow checkers were taken for dead ones
 
 **Mended.** A pause in receipts now stops the 15 s, and no longer starts them again. In a lasting overload the caller [hears "busy" within a second](../busy-within-a-second.md), and an outbox passes that on.
-`f16_pauses_in_receipts_do_not_start_the_wait_again` is the test, and `p6_nor_behind_a_backlog_at_the_one_validator_that_all_transfers_name` has lost its mark. The rest of this note is older.
+`f16_pauses_in_receipts_do_not_start_the_wait_again` is the test, and `p6_no_transfer_waits_long_unrefused_behind_a_backlog_at_one_validator` has lost its mark. The rest of this note is older.
 
 One case, [a storm of refusals](../goodput.md), was mended earlier.
 
@@ -37,7 +37,7 @@ in the last 35 s the trace of ten validators has one "busy". The transfer that w
 | 128, and 30 transfers a second in place of 100 | 0 of 3 |
 | 128, and clients without the SDK | 0 of 3 |
 
-Our first guess, the small quota, was wrong. `p6_nor_behind_a_backlog_at_the_one_validator_that_all_transfers_name` is marked. The rest of this note is older.
+Our first guess, the small quota, was wrong. `p6_no_transfer_waits_long_unrefused_behind_a_backlog_at_one_validator` is marked. The rest of this note is older.
 
 **How it showed.** With 16 validators on one core each, under a burst of six times their load, authors sent batches again whose checkers were alive. One transfer waited 25.3 s.
 
@@ -55,7 +55,7 @@ After later, unrelated changes the first seed waited 26.8 s again, so that it he
 
 **Wide seed 60177** is the same bug without a burst. After an outage, syncs of 100 ms and a window of 8 batches carried about half of the 100 transfers a second.
 The transfer that waited 28 s never reached a validator: it stood in the SDK's queue, behind others that were called busy, until it had expired.
-`p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered` is expected to fail.
+`p6_no_transfer_waits_long_unrefused_while_slow_disks_and_small_windows_fall_short` is expected to fail.
 
 ## Wide seed 6000827
 
@@ -109,7 +109,7 @@ We took three failing courses, all with that interval and cap, and changed one v
 The seed holds with an interval of 50 ms, and with a cap of 1,000,000. We ran only its own course with those.
 
 A real network may set these rules. The small limit is meant for slow machines, and [a higher floor let a flooder go without a ban](epochs-4-legal-parameters-choke.md). We tried no other fix.
-`p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap` is expected to fail. It has no faults, and requires the same load to hold with an interval of 50 ms.
+`p6_no_transfer_waits_long_unrefused_while_a_long_interval_leaves_little_of_a_low_cap` is expected to fail. It has no faults, and requires the same load to hold with an interval of 50 ms.
 
 ## Refusing in the SDK: tried, and not kept
 

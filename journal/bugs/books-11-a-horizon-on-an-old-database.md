@@ -8,7 +8,7 @@
 
 **Cost.** Such a connector reads its whole books whenever its outbox is empty.
 
-**Tests.** `those_of_b1e7e849_with_keys_per_wallet_or_a_horizon`, and the same for 5a038357.
+**Tests.** `the_databases_of_b1e7e849_answer_as_before_with_keys_per_wallet_or_a_horizon`, and the same for 5a038357.
 
 **Beside it.** The carry-over waits for other wallets' old orders that are still under way. It went by this machine's clock, which may be fast, and now goes by the ledger's time. That was found by reading.
 `an_old_order_in_flight_and_its_repeat_are_paid_once` tests the wait, with a true clock.

@@ -6,4 +6,4 @@
 
 **Fix.** `pay-file` no longer guesses. A new run needs the payer's own count and total, and those differ. See [the connector on books](../the-connector-on-books.md).
 
-**Test.** `nor_is_that_of_a_settled_hold`.
+**Test.** `the_respelled_reference_of_a_settled_hold_is_not_paid_again`.

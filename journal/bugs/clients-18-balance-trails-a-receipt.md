@@ -13,5 +13,5 @@ A review found that as strict: no assertion was dropped, and a new case still re
 
 **Review.** The first fix took the (f+1)th highest height, so a liar still chose it for a client that is limited to fewer members than a quorum. It is now the (f+1)th lowest.
 And a validator that has left gives no latest balance, so after a handover the read could fail for 30 s, until the next refresh. It now refreshes when too few answer.
-Tests: `nor_does_that_of_a_client_that_is_limited_to_a_liar_and_one_other`, `a_balance_is_confirmed_right_after_those_who_were_asked_have_left`. Java and Python have both changes, and the first of these tests.
+Tests: `a_balance_does_not_trail_for_a_client_limited_to_a_liar_and_one_other`, `a_balance_is_confirmed_right_after_those_who_were_asked_have_left`. Java and Python have both changes, and the first of these tests.
 The liar in Java's `noLieGetsThrough` now lies about the balance's height, as the status no longer matters.

@@ -8,7 +8,7 @@ In Rust, 4 MB could hold two million empty records, of about 100 bytes each. Tha
 **Fix.** Java and Python count the characters that can begin a value before they parse, and allow 262,144, with 1,024 more for each transfer that was sent. Rust counts the nested lists' fields too.
 Python also says outright that it follows no redirect, which `urllib3` before 2.5 would do, and asks for 2.2, which is the first with `read1`. Older versions were not tried.
 
-**Tests.** `anAnswerIsNotParsedIfThatWouldFillTheMemory`, its namesake in Python, and `so_is_one_that_hides_them_in_a_nested_list`. All failed before.
+**Tests.** `anAnswerIsNotParsedIfThatWouldFillTheMemory`, its namesake in Python, and `a_message_that_hides_too_many_fields_in_a_nested_list_is_refused`. All failed before.
 
 **Cost and limits.** One more pass over each answer. While it is read, a liar's answer can still take its 16 MiB a few times over, and about 100 bytes for each value that is allowed.
 

@@ -10,7 +10,7 @@ which replaces the wait of [clients-60](clients-60-a-liar-outvotes-too-few-heigh
 
 **What we rejected.** A signed balance of a random wallet would need no change to the API. But the holder of the URL could ask the member for that wallet at an older height, and the signature would look the same.
 
-**Tests.** `k4_reads_are_confirmed_while_most_members_have_yet_to_move` has lost its mark, and also moves all four, with a liar among them. New are `k4_nor_with_that_members_signature_on_another_challenge_or_height`,
+**Tests.** `k4_reads_are_confirmed_while_most_members_have_yet_to_move` has lost its mark, and also moves all four, with a liar among them. New are `k4_a_former_url_gains_nothing_from_a_signature_on_another_challenge_or_height`,
 `k4_a_validator_signs_a_challenge_only_with_its_latest_height` and `k4_a_lone_validator_is_believed_at_its_former_url`.
 The planted bugs are `no-challenge-at-a-former-url`, `the-same-challenge-every-time` and `a-challenge-with-any-height`.
 

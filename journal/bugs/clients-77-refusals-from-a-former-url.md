@@ -10,7 +10,7 @@ With two such URLs the Rust SDK also believed that the log had ended.
 
 **What we rejected.** To take such a refusal as `behind`. The Rust SDK would then eject a moving member for one invalid transfer.
 
-**Tests.** `k4_a_liar_at_a_former_url_cannot_make_a_paid_transfer_refused`, its namesakes in Python and Java, and `k4_nor_end_the_log` failed before.
+**Tests.** `k4_a_liar_at_a_former_url_cannot_make_a_paid_transfer_refused`, its namesakes in Python and Java, and `k4_a_liar_at_a_former_url_cannot_end_the_log` failed before.
 The planted bugs are `a-refusal-from-a-former-url` and `the-logs-end-from-a-former-url`.
 
 **Cost.** While fewer than f+1 members answer at their published URLs, a transfer that only validators can see to be invalid ends as expired, at its deadline, in place of refused at once.

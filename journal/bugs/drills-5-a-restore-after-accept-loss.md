@@ -9,6 +9,6 @@
 **Fix.** The command writes the rank of the folder's highest certificate into the mark, with a round that no pledge has. A folder below that has forgotten, and answers no roll call until it accepts the loss again.
 That certificate may be a commit's, as after a rebuild from seals, so S7's own comparison would not do. [The signer also remembers the acceptance](recovery-3-a-restore-forgets-who-is-left-out.md).
 
-**Test.** `s11_nor_does_one_count_that_is_restored_after_it_has_accepted_the_loss`.
+**Test.** `s11_a_member_that_is_restored_after_it_has_accepted_the_loss_does_not_count`.
 
 **Cost.** None. The mark keeps its bytes.

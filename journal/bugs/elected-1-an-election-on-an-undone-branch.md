@@ -14,4 +14,4 @@ From version 6 the loss ends its epoch within seconds, so the member would have 
 
 **Wrong guesses.** We first suspected a commit from the member's own disk, and then the rule that takes a commit for new by its date. A print showed a block that was made after the start.
 
-**Test.** `s11_nor_if_the_undone_branch_has_come_to_a_later_round` restarts the lost branch three times. It failed in 4 of 4 runs before.
+**Test.** `s11_no_void_receipt_comes_from_an_undone_branch_that_has_a_later_round` restarts the lost branch three times. It failed in 4 of 4 runs before.

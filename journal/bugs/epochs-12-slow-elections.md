@@ -7,8 +7,8 @@
 **Fix.** A candidate waits for no block interval, so an election's deadlines leave that out. The window is at most 50 ms for each member, since a small committee's candidates are small and go to few.
 And a leader may be late by at most 500 ms of the block interval, which takes 1.5 s off the first timeout.
 
-**Tests.** `p6_holds_against_a_few_wins_also_at_the_longest_intervals` was the expected failure, and passes. `p6_and_in_a_large_committee_too` is expected to fail.
-`l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile` and `leaders-hurry-one` made the window long through the batch interval. They now set the window too, so that it is as long as before.
+**Tests.** `p6_holds_against_a_few_wins_also_at_the_longest_intervals` was the expected failure, and passes. `p6_holds_against_a_few_wins_in_a_large_committee` is expected to fail.
+`l5_an_early_voter_holds_no_certificate_against_the_winner_while_it_waits` and `leaders-hurry-one` made the window long through the batch interval. They now set the window too, so that it is as long as before.
 
 **Cost.** Links must carry a candidate to everyone within 50n ms, or a leader is replaced only in a patient election. We made no runs on real starved machines.
 
@@ -29,13 +29,13 @@ A shorter window [leaves such a network without a leader](../three-hundred-valid
 **Second fix.** The ceremony and amendments refuse a batch interval over 400 ms, and a block interval over 200 ms (G5). By [the table of a recovery](../../docs/spec/ordering.md#how-long-a-recovery-takes),
 three wins then take 9.2 s at worst, and with 500 and 250 ms they would take 10.1 s. A test network on starved machines may keep longer intervals, but not lengthen them.
 
-**Tests.** `p6_and_in_a_large_committee_too` and `p6_and_if_the_winners_carry_only_junk` use the longest intervals that are accepted. They took 17.9 and 16.7 s before.
+**Tests.** `p6_holds_against_a_few_wins_in_a_large_committee` and `p6_holds_against_a_few_wins_if_the_winners_carry_only_junk` use the longest intervals that are accepted. They took 17.9 and 16.7 s before.
 `g5_blocks_must_be_able_to_carry_the_batches_of_the_next_committee` now needs 320 members, at 200 ms, to reach its rule. `p6_a_limit_on_deadlines_that_the_skew_can_use_up_is_refused` now tries intervals that are accepted. The simulator's and the lab's amendments keep to the new limits.
 
 **Cost.** A real network of 100 needs 0.8 cores for each validator to have intervals that suit it. One of over 250 gets shorter intervals than suit four cores, and so spends more CPU.
 At the limits, liars still need one win fewer than at the defaults for 100, which is a part of ordering-6.
 
 **Review,** by somebody who did not write the change. The two tests that moved to accepted intervals were no longer as strict, and hid [epochs-37](epochs-37-kept-intervals-were-not-counted.md). Their old cases are back, on test networks.
-The one with 320 members fails without its rule. `p6_and_in_a_large_committee_too` keeps its attack and its limit, and finds the longest intervals by asking the judge, so it follows any later change of them.
+The one with 320 members fails without its rule. `p6_holds_against_a_few_wins_in_a_large_committee` keeps its attack and its limit, and finds the longest intervals by asking the judge, so it follows any later change of them.
 The simulator's `amend-rules` draws the same random numbers, and is cut short only where the judge would refuse it. The lab's still changes the parameters, and is checked as before.
 By reading, no guide, charter or fault file sets an interval that is refused. `localnet` and the lab do not hold genesis to the limits, so their networks on starved machines are as exposed as before.

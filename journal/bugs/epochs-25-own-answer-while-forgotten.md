@@ -7,6 +7,6 @@ in whose new epoch the validator finds that it has forgotten. Its own false answ
 
 **Fix.** One function gives the answer to peers and to the validator itself, or gives none.
 
-**Test.** `s8_nor_does_it_count_its_own_answer_until_then`, with its control.
+**Test.** `s8_a_validator_does_not_count_its_own_answer_until_it_has_rejoined`, with its control.
 
 **Cost.** None.

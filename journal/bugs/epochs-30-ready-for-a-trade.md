@@ -7,7 +7,7 @@ A validator at its least setting declared itself ready, and after the handover i
 
 **Fix.** Readiness counts the greater of the two, and so does the rise that `governance show` prints.
 
-**Test.** `g14_nor_is_it_ready_to_trade_a_lower_limit_on_deadlines_for_more_accounts`.
+**Test.** `g14_the_plan_does_not_trade_a_lower_limit_on_deadlines_for_more_accounts`.
 
 **Cost.** Such a trade takes two amendments, or a higher setting.
 

@@ -11,5 +11,5 @@ They all moved, and no member that was known to hold the history stayed. G13 say
 
 **Cost.** If that member was truly robbed, it waits until one other is whole. By G10 an honest one lacked only the last blocks at the handover, so that is soon.
 
-**Review.** Nothing found. The rule also holds if the founders leave one handover apart, and it does not hold up the rescue of a newcomer: `g13_so_it_does_if_the_others_left_one_by_one_and_it_holds_up_no_newcomers_rescue`.
+**Review.** Nothing found. The rule also holds if the founders leave one handover apart, and it does not hold up the rescue of a newcomer: `g13_the_last_whole_member_stays_if_the_others_left_one_by_one_and_holds_up_no_rescue`.
 A change in place passes it by, but only a thief would call a move that, and a thief can destroy the copy anyway.

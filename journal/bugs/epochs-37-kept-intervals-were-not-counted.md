@@ -8,7 +8,7 @@ It also took long intervals for a reason to exempt the network from those checks
 
 **Fix.** The former intervals widen only the range of the intervals. Every other rule sees the true ones.
 
-**Tests.** `g5_long_intervals_that_are_kept_count_in_full_in_the_limit_on_deadlines` and `g5_and_in_the_room_that_blocks_must_have` failed before.
+**Tests.** `g5_long_intervals_that_are_kept_count_in_full_in_the_limit_on_deadlines` and `g5_long_intervals_that_are_kept_count_in_full_in_the_room_that_blocks_must_have` failed before.
 
 **Cost.** None.
 

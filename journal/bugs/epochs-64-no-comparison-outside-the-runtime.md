@@ -4,4 +4,4 @@
 
 **Fix.** They are asked on the runtime on which the client was made.
 
-**Test.** `k6_also_if_the_committee_is_replaced_outside_the_runtime` failed before.
+**Test.** `k6_handovers_are_compared_if_the_committee_is_replaced_outside_the_runtime` failed before.

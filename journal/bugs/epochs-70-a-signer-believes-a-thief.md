@@ -21,8 +21,8 @@ We had thought that this would not help, since a thief can found another network
 A signer without that file at first went by the second row. A thief could still deceive it before its first vote, or after its mark was lost. So it now erases nothing, and warns at each start.
 `signer set-up`, `governance apply` and `change-keys` put the file in the folders that they make. A founder must copy it, since its signer is made before genesis. `a_signer_that_has_not_been_told_its_network_erases_no_key` shows it.
 
-**Tests.** `no_key_is_erased_on_the_word_of_an_invented_committee` has lost its mark, and `nor_for_a_handover_of_another_network_with_the_same_keys` is new.
-`nor_if_that_network_is_the_first_to_call_after_a_start` has lost its mark too.
+**Tests.** `no_key_is_erased_on_the_word_of_an_invented_committee` has lost its mark, and `no_key_is_erased_for_a_handover_of_another_network_with_the_same_keys` is new.
+`no_key_is_erased_for_another_network_that_is_the_first_to_call_after_a_start` has lost its mark too.
 
 ## False statements
 

@@ -40,4 +40,4 @@ So they do the same. The second must go on, and must post nothing of that wallet
 
 The only ways out change the question: to refuse new lines without a key, or to ask at every start. We took neither, since a key with an account is the cure for whoever wants one. [The promises](../../docs/spec/promises.md#what-all-of-them-assume) state the assumption.
 
-Nothing is lost for good. Once the line is back, a call with `from` files the missed credits, and needs no key. The test is `also_for_a_line_that_a_restore_has_taken_from_that_file`.
+Nothing is lost for good. Once the line is back, a call with `from` files the missed credits, and needs no key. The test is `a_feed_without_a_key_goes_back_for_a_line_that_a_restore_took_from_its_file`.

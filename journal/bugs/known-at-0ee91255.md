@@ -23,14 +23,14 @@ The README now gives one short line for each bug that is [still open](../../KNOW
 - **ports-17** (security): If the validator itself does the TLS handshakes, an anonymous client that opens over 44 connections a second has new connections from its address delayed by up to 5 s, or closed. That includes those of a client with a token behind the same NAT. Open connections are not harmed. [A fix that we tried let such a flood slow every client](ports-17-handshakes-behind-one-address.md). Test: `a_strangers_tls_handshakes_leave_a_credential_at_its_address_a_way_in`.
 - **answers-11** (slowdown): After a handover, each old block must be signed again before it gives a receipt. On a machine whose cores are full, a validator can answer "behind" to a request for old receipts although it is whole, and a statement with proofs can take over 15 s. Payments, and pages without proofs, do not wait for that. Test: `h8_an_old_statement_with_proofs_needs_no_new_certificate_for_each_block`.
 - **campaign-31** (slowdown): Only a leader verifies the certificates that are passed to it, so liars can have forged ones waiting for each new leader. On starved machines that makes it late, and [one honest leader after another is deposed](campaign-31-forgeries-await-each-new-leader.md). Payments go on, but in a model of 100 validators they wait up to 15 s with a third of a core each, and 6 s with half a core. With 0.7 cores nobody is deposed. Test: `l4_forgeries_do_not_depose_one_honest_leader_after_another_on_a_third_of_a_core`.
-- **batches-4** (slowdown): A burst, the backlog of an outage or a steady load brings more than small machines, slow disks or tight rules can carry. Such rules are a small quota of batches, or a long batch interval with a low rate cap, of which even idle validators may then use as little as an eighth. Receipts go on, but some transfers wait in the SDK for over 25 s, or until they expire, without being called busy. Tests: `p6_no_transfer_waits_long_without_a_refusal_after_a_burst`, `p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered`, `p6_no_transfer_waits_long_behind_a_backlog_that_a_small_quota_cannot_clear`, `p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap`.
+- **batches-4** (slowdown): A burst, the backlog of an outage or a steady load brings more than small machines, slow disks or tight rules can carry. Such rules are a small quota of batches, or a long batch interval with a low rate cap, of which even idle validators may then use as little as an eighth. Receipts go on, but some transfers wait in the SDK for over 25 s, or until they expire, without being called busy. Tests: `p6_no_transfer_waits_long_without_a_refusal_after_a_burst`, `p6_no_transfer_waits_long_unrefused_while_slow_disks_and_small_windows_fall_short`, `p6_no_transfer_waits_long_behind_a_backlog_that_a_small_quota_cannot_clear`, `p6_no_transfer_waits_long_unrefused_while_a_long_interval_leaves_little_of_a_low_cap`.
 - **limits-18** (slowdown): If genesis sets rate caps that the machines cannot carry, lying validators can use theirs to overload everyone. On half a core, transfers then wait 13 s and more in place of 1 s. So they did [on uplinks with under 40% to spare](register.md#open-liars-can-overload-uplinks-that-have-little-room-to-spare), in runs that we have not repeated. Test: `p6_liars_within_their_caps_do_not_overload_small_machines`.
 - **ordering-12** (slowdown): Lying leaders that delay on purpose can keep the slowest 1% of transfers waiting for 3 to 4 s, where our limit is 3 s. That happens in 2 to 6 of 100 simulated attacks. Test: `leaders_that_stretch_the_patience_keep_nobody_waiting_for_3_s_in_any_seed`. Run: `leaders-stretch-patience-100`, in the simulator.
 - **campaign-22** (slowdown): A third of 100 validators return from an outage at full load, and the uplinks have little room. While they catch up, the slowest 1% of transfers wait 2.4 to 2.6 s, where our limit is 2 s. It was 2.05 s before [our defence against validators that only feign a backlog](campaign-22-a-third-returns-among-a-hundred.md). Run: `third-returns-100`, in the simulator.
 - **limits-17** (slowdown): Under overload, clients that repeat a transfer at another validator after only 1.5 s have it carried several times. It is still paid once. In the simulator's `glut` that wastes 15% of the network's capacity, where our limit is 10%, and less in runs that are closer to the real scale. [A fix made those worse](limits-17-early-repeats.md), and was undone. Test: `p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut`. Run: `glut-100`, in the simulator.
 - **ordering-6, limits-7** (weaker promise): Lying validators win one leader election in three, and five or six wins in a row stop receipts for over 10 s. A day of unbroken attack does that with [odds of 1 in 40 to 120](../../docs/spec/ordering.md#how-long-a-recovery-takes), or 1 in 27 to 80 if a lying member forces handovers too. A perfect attack does better. Each outage gives liars one more try, in which four or five wins can be enough: 1 in 80 to 240 at worst. Among 15 validators or fewer, liars win at most f in a row. No answer is wrong. Tests: `p6_holds_even_if_liars_win_every_election`, `p6_holds_after_an_outage_even_if_liars_win_seven_elections_in_a_row`. Run: `backoff-31`, in the simulator.
 - **ordering-20** (weaker promise): Anyone can foresee how a member will fare in elections, if its signing key is not the one in genesis, or if those elections were held before a handover on the same day. Then an attacker who can choose which five or six members to take over can stop receipts for over 10 s. A lying founder can also improve its luck once, by changing its key. [Four other rules](ordering-20-lots-of-later-keys-are-public.md#a-third-attempt) either left this open or helped other liars. No answer is wrong. Tests: `l5_nobody_can_foresee_the_winners_without_their_keys`, `l5_no_attack_on_later_keys_wins_five_draws_in_a_row`.
-- **limits-19** (weaker promise): If a third of the validators lie and one honest validator has a very slow disk or CPU, replacing a leader can take eight elections, or over 10 s. Among 15 validators or fewer it takes f+2. Test: `l5_nor_out_of_the_first`.
+- **limits-19** (weaker promise): If a third of the validators lie and one honest validator has a very slow disk or CPU, replacing a leader can take eight elections, or over 10 s. Among 15 validators or fewer it takes f+2. Test: `l5_a_liar_cannot_keep_a_slow_voter_out_of_the_first_election`.
 - **epochs-22** (weaker promise): A wiped validator votes and takes transfers once it has the present state, which can be long before it has refilled the history. `/ready` and `/whole` fail until then, but operators who wipe others without waiting for either, or [taking turns](../../docs/operations.md#maintenance-one-validator-after-another), can lose old blocks. [Holding its votes back](epochs-22-votes-before-it-is-whole.md) lost them all the same, and stopped payments when one more validator failed. Test: `a_validator_signs_nothing_in_ordering_until_it_holds_the_whole_history`.
 - **storage-18** (weaker promise): While a validator's object store is down, it fetches archived history from its peers when a client asks. That takes longer the older the history is, and stops once an eighth of its free disk space has gone. Meanwhile and after that it answers "behind", and clients must ask another validator. Nothing is lost. Test: `p2_nor_does_reading_it_from_peers_need_room_on_the_disk`.
 - **limits-51** (weaker promise): At the least `resources.memory_mib`, a validator has room for f + 2 machines that are not yet members. If f liars have key changes pending, and an amendment brings two newcomers, a member's move to a clean machine waits until that amendment is over. An amendment with over f + 2 newcomers waits too. [More memory](../../docs/sizing.md#memory) ends both waits. Test: `h6_the_least_memory_has_room_for_a_move_beside_a_liar_and_two_newcomers`.

@@ -13,7 +13,7 @@ An election that liars keep failing is followed by a [patient one](ordering-4-ba
 
 **Cost.** If f liars withhold their votes and one more validator restarts, the leader is deposed after 2.25 s, not 0.75 s.
 
-**What is left.** Seven elections may fail first, or f+1 in a committee of at most 15, where [liars cannot win more than f in a row](ordering-6-odds.md) and every (f+2)th is patient now. `l5_nor_out_of_the_first` shows that. Letting only f+1 dissenters shorten an election would mend that, but one election looks the same in two cases:
+**What is left.** Seven elections may fail first, or f+1 in a committee of at most 15, where [liars cannot win more than f in a row](ordering-6-odds.md) and every (f+2)th is patient now. `l5_a_liar_cannot_keep_a_slow_voter_out_of_the_first_election` shows that. Letting only f+1 dissenters shorten an election would mend that, but one election looks the same in two cases:
 a liar feigns dissent while an honest voter is slow, or a lying winner has misled one honest voter while another liar feigns to be slow. The second is inside the fault model and the first is not.
 Waiting would make each of the liars' wins cost 3 s, and three wins would break P6.
 

@@ -8,7 +8,7 @@
 even if nothing is there to sign, so a validator with a slow disk writes its last voting record again after 2 s without a sync. While no quorum answers pings in time, each failed round adds half a wait, without a cap.
 
 **Tests.** `l4_machines_on_which_every_check_and_sync_takes_6_s_do_not_stop` and `l5_links_too_slow_to_be_measured_do_not_stop_the_network_or_slow_it_afterwards` failed before.
-`p6_their_waits_shrink_once_they_are_well` and `p6_so_do_those_of_slow_disks_even_if_there_is_nothing_to_sign` guard the new risk.
+`p6_their_waits_shrink_once_they_are_well` and `p6_the_waits_of_slow_disks_shrink_even_if_there_is_nothing_to_sign` guard the new risk.
 
 **Cost.** One more record every 2 s on a disk whose syncs take over 750 ms.
 

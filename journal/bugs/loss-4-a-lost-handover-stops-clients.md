@@ -10,7 +10,7 @@
 `governance status` asks for unwitnessed ones when it cannot confirm the epoch, and keeps them out of the file that clients share.
 A former member needs no witnesses, since it has none and idle clients depend on it. So the steps for a lost handover wipe the members that it removed.
 
-**Test.** `losses::h3_a_member_that_returns_with_lost_handovers_harms_nobody_and_gives_no_void_receipt`, `h11_nor_does_it_give_a_lost_handover`,
+**Test.** `losses::h3_a_member_that_returns_with_lost_handovers_harms_nobody_and_gives_no_void_receipt`, `h11_a_member_that_reaches_nobody_gives_no_lost_handover`,
 and `only_an_operator_who_asks_for_them_gets_the_handovers_of_a_lone_member`.
 
 ## A true file was called forged

@@ -18,4 +18,4 @@ a running validator puts its record into a restored archive, and after a wipe th
 
 A record of b1e7e849 has neither a date nor that rank. While its signer has it, a rebuild therefore takes nothing of that epoch. Peers supply it, or else `accept-loss` takes it up.
 
-**Test.** `h12_nor_does_an_archive_that_turns_up_once_the_empty_folder_knows_of_the_loss`, in both ways.
+**Test.** `h12_an_archive_that_turns_up_late_brings_no_undone_blocks_back`, in both ways.

@@ -12,7 +12,7 @@ We had rejected that, since a join needs f+1 checkpoints, and an early network c
 
 **Rejected.** It could empty its own folder, and try the other rule. But a program that deletes a folder after a fork could destroy the evidence of a real one.
 
-**Tests.** `e14_a_wiped_member_joins_past_that_history_and_is_not_called_forked`, and `e14_so_do_three_with_one_survivor_and_its_seal`.
+**Tests.** `e14_a_wiped_member_joins_past_that_history_and_is_not_called_forked`, and `e14_three_wiped_members_join_with_one_survivor_and_its_seal`.
 
 **Cost.** A single survivor that has no seal of the present committee cannot refill the others. They need a copy of its archive.
 

@@ -28,7 +28,7 @@ At first `--group-key` alone did that. A tester saw that the manual asks for it 
 | A copy that lacks a wallet pays nothing | No wallet could ever be removed |
 
 **Tests.** `a_key_is_paid_once_by_a_copy_that_lacks_the_wallet_that_has_paid_it` has lost its mark, and is otherwise unchanged. It gives `--group-key` to one copy only, against the manual, so alone it did not show the usual case.
-`also_if_only_a_third_wallet_leads_to_that_one` and `also_if_that_wallet_is_added_to_another_copy_later` do.
+`also_if_only_a_third_wallet_leads_to_that_one` and `a_key_is_paid_once_if_its_wallet_is_added_to_another_copy_later` do.
 
 **Cost.** One more marker for each wallet, also with `--group-key`, and no wallet pays until every signer has made its own (repay-4). To go on without would let a copy with only that wallet pay twice. A copy reads every wallet that was ever linked, and one with a single wallet asks its database once more for each payment.
 With one wallet on PostgreSQL, 40,000 payments took 2.7 to 3.8 s, and 3.1 to 3.5 s before. Each ran three times, in turn, on three cores.
@@ -39,8 +39,8 @@ With one wallet on PostgreSQL, 40,000 payments took 2.7 to 3.8 s, and 3.1 to 3.5
 - **`--horizon`** hides older links from a new database. To renew links every day would serve only horizons that the renewing copy knows of.
 - A group that begins just as the members lower `max_deadline_ahead_ms`.
 
-`also_by_a_copy_whose_only_wallet_had_no_account_then` is marked.
+`a_copy_whose_only_wallet_had_no_account_gives_the_groups_answer` is marked.
 
 ## Closed
 
-Markers and links are gone. Every order claims its key in the group wallet's book, so a copy needs to know of no other wallet: see [the connector on books](../the-connector-on-books.md). `also_by_a_copy_whose_only_wallet_had_no_account_then` has lost its mark. A horizon hides only keys that are older than it, as its user has asked.
+Markers and links are gone. Every order claims its key in the group wallet's book, so a copy needs to know of no other wallet: see [the connector on books](../the-connector-on-books.md). `a_copy_whose_only_wallet_had_no_account_gives_the_groups_answer` has lost its mark. A horizon hides only keys that are older than it, as its user has asked.

@@ -9,7 +9,7 @@ It could treat f authors so.
 leader must order them or draw f+1 complaints. A large committee has enough followers for that at the old rate. One of fewer than about 80 takes a peer's own certificates more often.
 The leader may still keep the lead, but it can only delay.
 
-**Tests.** `l4_a_leader_cannot_order_only_what_an_author_complains_of` is the expected failure, with the same workload and assertion. `l4_nor_hold_back_f_authors_that_make_batches_as_fast_as_they_may`
+**Tests.** `l4_a_leader_cannot_order_only_what_an_author_complains_of` is the expected failure, with the same workload and assertion. `l4_a_leader_cannot_hold_back_f_authors_that_make_batches_as_fast_as_they_may`
 has f victims, a leader that also drags, and liars that pass nothing on. Its longest wait was 2.9 to 3.8 s with 4, 10, 31, 49 and 100 validators. It keeps the first three sizes, to be quick.
 
 **Cost.** No format changes. In a small committee, liars can make a follower verify more certificates: at the shortest batch interval, about 120 a second with 31 validators, and 500 with 4, if the signers' quotas allow.

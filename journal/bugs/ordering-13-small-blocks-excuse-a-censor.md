@@ -8,7 +8,7 @@ Legal parameters allow the same with 65 validators or more, since `max_block_cer
 **Fix.** An author with none is excused only for certificates that are no older than the block's newest, since an honest leader takes the oldest first.
 It did not quite: it took each author's by their expiry, and a liar could have used the difference to draw a complaint. Now it takes them by age.
 
-**Tests.** `l4_blocks_that_are_too_small_for_every_author_do_not_excuse_a_censor` failed before. `l4_but_they_excuse_a_leader_that_takes_the_oldest_first` is its control.
+**Tests.** `l4_blocks_that_are_too_small_for_every_author_do_not_excuse_a_censor` failed before. `l4_blocks_that_are_too_small_excuse_a_leader_that_takes_the_oldest_first` is its control.
 
 **Cost.** A leader sorts each author's waiting certificates for each block.
 

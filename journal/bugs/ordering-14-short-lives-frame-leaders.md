@@ -8,7 +8,7 @@ The defaults, a skew of 1 s and a life of 30 s, were not affected.
 
 **Fix.** A ceremony or an amendment is refused if the life is less than six skews. The cap stays, for test networks.
 
-**Tests.** `l4_nor_let_a_liar_frame_one_with_a_certificate_that_has_expired_on_its_clock` was the expected failure. It now takes the shortest life that is accepted with the greatest skew, and tries certificates of many more lives.
+**Tests.** `l4_no_liar_frames_a_leader_with_a_certificate_that_has_expired_on_its_clock` was the expected failure. It now takes the shortest life that is accepted with the greatest skew, and tries certificates of many more lives.
 The table of unworkable amendments has a new row.
 
 **Cost.** A skew of 5 s needs a life of 30 s.

@@ -12,7 +12,7 @@
 
 The second alone would not do, because f liars and one hasty validator are f+1. So the attack now complains too. For the same reason we looked for other ways to make one validator hasty, and closed three:
 
-- The winner's time for a certificate also ran from the early vote (`l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile`).
+- The winner's time for a certificate also ran from the early vote (`l5_an_early_voter_holds_no_certificate_against_the_winner_while_it_waits`).
 - A deposed leader sends no candidate, so liars could have it begin the election alone (`l5_a_deposed_leader_does_not_begin_the_election_alone`).
 - A failed candidate with a hidden QC could be the next parent, which voters had no time to fetch (`l7_a_candidate_that_f_plus_one_have_voted_for_is_fetched_before_the_next_election`).
 

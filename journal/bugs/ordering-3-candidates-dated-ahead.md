@@ -8,7 +8,7 @@
 ahead: a quorum has accepted the parent's. That needs no waiting, and so no bound on the wait. A winner owes only those certificates that were in force on the slowest clock.
 Ordinary blocks are still dated ahead, so a voter that waits for its own clock, while f+1 have voted, gives the leader that much longer.
 
-**Tests.** `l5_a_batch_that_is_dated_ahead_does_not_hide_candidates_from_a_slow_clock`, `l5_nor_does_a_parent_that_is_dated_ahead`, `l4_a_slow_clock_does_not_blame_the_leader_for_dating_blocks_ahead`, and `leaders-post-date` with 16 validators.
+**Tests.** `l5_a_batch_that_is_dated_ahead_does_not_hide_candidates_from_a_slow_clock`, `l5_a_parent_that_is_dated_ahead_does_not_hide_candidates_from_a_slow_clock`, `l4_a_slow_clock_does_not_blame_the_leader_for_dating_blocks_ahead`, and `leaders-post-date` with 16 validators.
 All failed before. With 31 validators the longest gap fell from 22.5 to 2.3 s.
 
 **Cost.** A batch from a fast clock may miss the candidate, and wait for the winner's next block. The first winner of a recovery seldom owes anything.

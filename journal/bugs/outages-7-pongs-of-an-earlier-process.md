@@ -6,6 +6,6 @@
 
 **Fix.** A pong counts only if it names, to the microsecond, one of this process's last 256 pings.
 
-**Test.** `s6_nor_does_an_answer_to_an_earlier_process_whose_time_was_later`.
+**Test.** `s6_an_answer_to_an_earlier_process_whose_time_was_later_does_not_count`.
 
 **Cost.** An answer that takes over 100 s no longer counts.

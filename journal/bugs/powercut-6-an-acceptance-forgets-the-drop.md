@@ -8,6 +8,6 @@
 
 **Fix.** It first recalls the loss as a start does. So an empty folder gets the number, and a backup is refused unless it drops its blocks too.
 
-**Test.** `s11_nor_does_an_acceptance_on_an_emptied_folder_or_on_that_backup_let_it_start`.
+**Test.** `s11_no_acceptance_on_an_emptied_folder_or_a_backup_from_before_a_drop_lets_that_start`.
 
 **Cost.** One more opening of the data folder.

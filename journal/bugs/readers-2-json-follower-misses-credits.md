@@ -8,6 +8,6 @@
 
 **Fix.** It is printed like every other, with an empty statement.
 
-**Test.** `one_that_is_restarted_before_its_first_movement_misses_none`.
+**Test.** `a_follower_that_is_restarted_before_its_first_movement_misses_none`.
 
 **Cost.** One more line of output.

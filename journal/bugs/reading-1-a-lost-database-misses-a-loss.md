@@ -9,6 +9,6 @@
 **Fix.** The file keeps bookmarks too, and the feed stops if either set fails. `--rewind-to` stamps the database with a time, which voids every copy's earlier bookmarks, so one run still serves all copies. It also takes back the wallets that only the file knows.
 Watching such wallets from position 0 would have been shorter. It would have posted credits from before their opening balances, and left the readers' positions wrong.
 
-**Test.** `feed::so_does_one_whose_database_was_lost_too`.
+**Test.** `feed::a_feed_whose_database_was_lost_too_stops_where_the_log_has_gone_back`.
 
 **Cost.** One synced write to that file for each batch of pages, and a new column with its migration.

@@ -10,4 +10,4 @@
 
 **Fix.** [No look-up without witnesses](../witnesses.md), and a member that has seen no new commit since its start is none.
 
-**Test.** `h11_nor_do_two_that_hear_only_each_other`.
+**Test.** `h11_two_members_that_hear_only_each_other_give_nothing_void`.

@@ -22,6 +22,6 @@ If too few had accepted the loss, or they were stopped within a second, the comm
 | Any member that waits for a batch votes. | Its signer would sign any commit vote on request. Now it does so only after its operator's consent, and until the next pledge. |
 
 **Tests.** `s12_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit` had the mark. It used `--even-held`, and now follows the refusal's advice, and asks every member, also after a rebuild.
-`s12_nor_if_it_has_made_and_archived_a_checkpoint_inside_that_commit` and `s12_a_final_block_gets_a_commit_vote_only_between_an_accepted_loss_and_the_next_pledge` are new.
+`s12_no_payment_held_in_full_is_dropped_after_a_checkpoint_inside_that_commit` and `s12_a_final_block_gets_a_commit_vote_only_between_an_accepted_loss_and_the_next_pledge` are new.
 
 **Cost.** One new request to the signer, and a signature a second while a recovery waits for blocks. No new message or format.

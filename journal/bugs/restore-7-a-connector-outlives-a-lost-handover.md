@@ -9,6 +9,6 @@
 **Fix.** It logs the cause, and `/v1/status` and `/v1/movements` answer 503. The cure in the manual has the clients stopped.
 The alarm itself is no bug. Two handovers for one epoch, each signed by a quorum, are just what a forger with retired keys would show. Only the members can say which counts.
 
-**Test.** `so_does_one_whose_handover_was_lost`.
+**Test.** `a_feed_whose_handover_was_lost_stops_and_then_files_every_new_credit`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** No peer's clock widens any limit now, and V5 judges a paying block by the voter's own system clock. Adding only the lag that the rest of a quorum shows did not help with two of four. [The decision](../own-clock.md) has the numbers and the price.
 
-**Tests.** `t2_nor_do_two_of_four`, `t2_nor_do_four_of_seven` and `t2_nor_do_two_of_four_after_a_pause_of_all`.
+**Tests.** `t2_two_slow_clocks_of_four_date_no_block_back_into_an_outage`, `t2_four_slow_clocks_of_seven_date_no_block_back_into_an_outage` and `t2_two_slow_clocks_of_four_date_no_block_back_into_a_pause_of_all`.

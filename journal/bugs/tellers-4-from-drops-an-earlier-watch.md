@@ -8,6 +8,6 @@
 
 **Fix.** The database and the file keep the lowest position at which the feed has stood, and no position is raised beyond that.
 
-**Test.** `feed::also_one_that_was_watched_from_before_the_feeds_beginning`.
+**Test.** `feed::a_restored_database_gets_back_a_wallet_watched_from_before_the_feeds_beginning`.
 
 **Cost.** A later `--from` no longer shortens the refill of a lost database, unless you delete the file too.

@@ -8,6 +8,6 @@
 
 **Fix.** SQLite restores all at once, so it is migrated without that question.
 
-**Test.** `feed::so_is_one_that_sqlite_restores`.
+**Test.** `feed::a_backup_that_sqlite_restores_is_migrated_under_a_running_connector`.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ If the archive is restored as well, no copy is left. Such a member gave void rec
 We expected [G18](../old-versions-only-upgrade.md) to end this, and it did not: the old program may have accepted both losses. So below version 6, every start with a damaged record is refused now.
 We had rejected that, since it stops a member with a current folder, and a loss often leaves a bare quorum. But such a network takes no payments now anyway, and an operator who is sure of the folder deletes the record.
 
-**Tests.** `h12_undone_blocks_stay_out_although_only_an_earlier_loss_has_a_record`, `h12_a_current_folder_starts_once_the_signers_damaged_record_is_deleted`, `h12_nor_does_one_give_void_receipts_if_its_signer_is_away_or_has_a_damaged_record`, and `h12_undone_blocks_stay_out_although_every_record_of_the_loss_is_gone`.
+**Tests.** `h12_undone_blocks_stay_out_although_only_an_earlier_loss_has_a_record`, `h12_a_current_folder_starts_once_the_signers_damaged_record_is_deleted`, `h12_a_backup_gives_no_void_receipts_if_its_signer_is_away_or_has_a_damaged_record`, and `h12_undone_blocks_stay_out_although_every_record_of_the_loss_is_gone`.
 
 **Cost.** Before version 6, a start without its signer reads one object. The signer has one more kind of reply.
 While H12's silence lasts, as when more than f start without their signers, old receipts get "behind" too, even if there was no loss.

@@ -9,6 +9,6 @@ We first suspected the fetching of batches, since the others' folders stayed sma
 
 **Fix.** The roll call also waits until the member's own final blocks have their batches (S11). The others waited for those anyway.
 
-**Test.** `s12_nor_if_another_member_is_left_out`.
+**Test.** `s12_no_payment_held_in_full_is_dropped_if_another_member_is_left_out`.
 
 **Cost.** None.

@@ -412,7 +412,7 @@ async fn a_sound_payment_never_gets_the_missing_signature_of_its_copy() {
 }
 
 #[tokio::test]
-async fn nor_does_it_get_that_missing_signature_on_a_stream() {
+async fn a_sound_payment_on_a_stream_never_gets_the_missing_signature_of_its_copy() {
     let (address, ..) = serve(config()).await;
     let mut client = TidewaterClient::connect(format!("http://{address}")).await.unwrap();
     for (transfers, sound) in copies_of_a_payment() {

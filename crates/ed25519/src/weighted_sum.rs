@@ -74,7 +74,7 @@ mod tests {
     }
 
     #[test]
-    fn it_agrees_with_reducing_at_every_step() {
+    fn the_sum_agrees_with_reducing_at_every_step() {
         let (mut sum, mut expected) = (WeightedSum::default(), Scalar::ZERO);
         let random = || (rand::random::<i128>() & i128::MAX, rand::random());
         for (weight, number) in (0..5_000).flat_map(|_| [(i128::MAX, [0xff; 64]), random()]) {

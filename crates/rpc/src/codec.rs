@@ -125,7 +125,7 @@ mod tests {
 
     /// An empty record or inclusion takes two bytes on the wire, and about 100 in memory.
     #[test]
-    fn so_is_one_that_hides_them_in_a_nested_list() {
+    fn a_message_that_hides_too_many_fields_in_a_nested_list_is_refused() {
         let nested = |tag: u8, count: usize, parts: usize| {
             let mut part = Vec::new();
             prost::encoding::bytes::encode(1, &[tag << 3 | 2, 0].repeat(count), &mut part);

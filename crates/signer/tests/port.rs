@@ -216,7 +216,7 @@ fn no_key_is_erased_on_the_word_of_an_invented_committee() {
 }
 
 #[test]
-fn nor_for_a_handover_of_another_network_with_the_same_keys() {
+fn no_key_is_erased_for_a_handover_of_another_network_with_the_same_keys() {
     let (signer, other) = (Signer::start(), found("invented"));
     assert!(signer.signs(OWN, signer.ticket()));
     signer.show(OWN, &other, retirement(&other, OWN));
@@ -226,7 +226,7 @@ fn nor_for_a_handover_of_another_network_with_the_same_keys() {
 }
 
 #[test]
-fn nor_if_that_network_is_the_first_to_call_after_a_start() {
+fn no_key_is_erased_for_another_network_that_is_the_first_to_call_after_a_start() {
     let voted = Signer::start_untold();
     voted.ask(OWN, Request::Enter(MarkEntry::default().into())).unwrap();
     for (mut signer, is_told) in [(Signer::start(), true), (voted.restart(), false)] {

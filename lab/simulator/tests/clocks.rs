@@ -95,17 +95,17 @@ fn t2_one_slow_clock_dates_no_block_back_into_an_outage() {
 }
 
 #[test]
-fn t2_nor_do_two_of_four() {
+fn t2_two_slow_clocks_of_four_date_no_block_back_into_an_outage() {
     assert_none_is_dated_back_by("[2, 3]", 4, "power-loss");
 }
 
 #[test]
-fn t2_nor_do_four_of_seven() {
+fn t2_four_slow_clocks_of_seven_date_no_block_back_into_an_outage() {
     assert_none_is_dated_back_by("[3, 4, 5, 6]", 7, "power-loss");
 }
 
 #[test]
-fn t2_nor_do_two_of_four_after_a_pause_of_all() {
+fn t2_two_slow_clocks_of_four_date_no_block_back_into_a_pause_of_all() {
     assert_none_is_dated_back_by("[2, 3]", 4, "pause");
 }
 

@@ -38,7 +38,7 @@ fn s7_a_quorum_of_founders_with_empty_disks_does_not_revive_its_epoch() {
 }
 
 #[test]
-fn s8_nor_does_one_that_has_lost_its_marks() {
+fn s8_a_quorum_of_founders_that_has_lost_its_marks_does_not_revive_its_epoch() {
     assert_holds(old_quorum(restore(Some(MarkFate::Lost))));
     assert_holds(old_quorum(wipe(Some(MarkFate::Lost))));
     assert_holds(old_quorum(|_| {}));
@@ -46,7 +46,7 @@ fn s8_nor_does_one_that_has_lost_its_marks() {
 
 /// The first founder has its disk, and rightly believes that the first epoch goes on.
 #[test]
-fn s8_nor_do_two_of_them_with_one_that_slept_through_the_handovers() {
+fn s8_two_wiped_founders_and_one_that_slept_through_the_handovers_revive_no_epoch() {
     for mark in [None, Some(MarkFate::Lost)] {
         let mut plan = old_quorum(wipe(mark));
         let sleeper = Who::Listed(vec![0]);

@@ -23,7 +23,7 @@ fn p6_receipts_go_on_while_clients_offer_several_times_what_the_cores_can_carry(
 
 /// Votes wait for a worker that is checking clients' signatures, so no such check may take long.
 #[test]
-fn p6_nor_do_receipts_pause_for_long_in_other_seeds_of_that_overload() {
+fn p6_receipts_do_not_pause_for_long_in_other_seeds_of_an_overload() {
     for seed in [28, 33, 52] {
         let mut scenario = Scenario::calm(4, seed).shrunk(SHRINKAGE).on_hosts(2);
         (scenario.workload.rate_per_s, scenario.workload.seconds) = (300.0, 30.0);
@@ -43,7 +43,7 @@ fn p6_no_transfer_waits_long_without_a_refusal_after_a_burst() {
 
 /// The same backlog without a burst: small windows and slow disks carry less than is offered.
 #[test]
-fn p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered() {
+fn p6_no_transfer_waits_long_unrefused_while_slow_disks_and_small_windows_fall_short() {
     let slow = "[[fault]]\nat_s = 0.0\nkind = 'slow-disk'\nwho = 'all'\namount = 100.0";
     let mut scenario = Scenario::calm(4, 0).with_faults(FaultPlan::parse_for(slow, 4).unwrap());
     let limits = &mut scenario.parameters;
@@ -56,7 +56,7 @@ fn p6_nor_while_slow_disks_and_small_windows_carry_less_than_is_offered() {
 
 /// The same on idle machines, with the least rate cap and a batch interval for very slow ones.
 #[test]
-fn p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap() {
+fn p6_no_transfer_waits_long_unrefused_while_a_long_interval_leaves_little_of_a_low_cap() {
     let with_interval = |batch_interval_ms| {
         let mut scenario = Scenario::calm(4, 0);
         scenario.parameters.batch_interval_ms = batch_interval_ms;
@@ -71,7 +71,7 @@ fn p6_nor_while_a_long_batch_interval_leaves_little_of_a_low_rate_cap() {
 
 /// Every transfer names one validator, which cannot clear the backlog that outages and liars leave.
 #[test]
-fn p6_nor_behind_a_backlog_at_the_one_validator_that_all_transfers_name() {
+fn p6_no_transfer_waits_long_unrefused_behind_a_backlog_at_one_validator() {
     for luck in 0..4 {
         let mut scenario = Scenario::wide(7, 22_001_171);
         scenario.seed += 2 * luck;

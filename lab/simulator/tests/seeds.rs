@@ -79,7 +79,7 @@ fn a_key_is_paid_once_under_every_kind_of_fault() {
 }
 
 #[test]
-fn so_do_committees_of_other_sizes() {
+fn committees_of_other_sizes_keep_every_promise() {
     for (validators, seeds) in [(1, 10), (2, 10), (3, 10), (5, 20), (6, 10), (7, 20), (10, 10)] {
         drawn(validators, 0..seeds);
     }
@@ -240,7 +240,7 @@ fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
 /// The limits above hold in seed 0 of version 6 because an honest validator wins its election. They
 /// must whenever one does, and each win of a liar may add only so much (ordering-12).
 #[test]
-fn they_drag_longer_only_by_the_elections_that_they_win() {
+fn leaders_that_stretch_the_patience_drag_longer_only_by_the_elections_that_they_win() {
     let situation = Situation::named("leaders-stretch-patience").unwrap();
     passing(0..5, |seed| {
         let mut scenario = situation.scenario(31, seed);

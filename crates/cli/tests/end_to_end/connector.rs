@@ -313,12 +313,12 @@ fn one_connector_on_sqlite_files_and_pays_once_across_kills() {
 }
 
 #[test]
-fn so_do_two_at_once_on_postgresql() {
+fn two_connectors_on_postgresql_file_and_pay_once_across_kills() {
     files_and_pays_once_across_kills(&Postgres::start().url, 2);
 }
 
 #[test]
-fn it_finds_a_reference_leaves_out_rejections_and_refuses_what_is_wrong() {
+fn the_feed_finds_a_reference_leaves_out_rejections_and_refuses_what_is_wrong() {
     let folder = Folder::new();
     let _localnet = folder.localnet_with("--validators 1 --private");
     let command = format!("connect --api-token {TOKEN} --listen 127.0.0.1:0");

@@ -127,13 +127,13 @@ fn all_answer_as_before(folder: &Folder, files: &[&str]) -> Localnet {
 }
 
 #[test]
-fn those_of_b1e7e849() {
+fn the_databases_of_b1e7e849_answer_as_before() {
     let (_turn, folder) = (take_turn(6720), unpack("b1e7e849-answers"));
     all_answer_as_before(&folder, &["OLD"]);
 }
 
 #[test]
-fn those_of_5a038357_with_its_vetoes_and_a_rejection_that_a_loss_has_undone() {
+fn the_databases_of_5a038357_answer_as_before_with_vetoes_and_an_undone_rejection() {
     let (_turn, folder) = (take_turn(6740), unpack("5a038357-answers"));
     let _localnet = all_answer_as_before(&folder, &["OLD", "NEW"]);
     for name in ["undone.db", "lost.db"] {
@@ -177,12 +177,12 @@ fn repeat_as_its_wallet(folder: &Folder, connector: &Connector, call: &Value) {
 }
 
 #[test]
-fn those_of_b1e7e849_with_keys_per_wallet_or_a_horizon() {
+fn the_databases_of_b1e7e849_answer_as_before_with_keys_per_wallet_or_a_horizon() {
     with_other_options("b1e7e849-answers", 6720);
 }
 
 #[test]
-fn those_of_5a038357_with_keys_per_wallet_or_a_horizon() {
+fn the_databases_of_5a038357_answer_as_before_with_keys_per_wallet_or_a_horizon() {
     with_other_options("5a038357-answers", 6740);
 }
 

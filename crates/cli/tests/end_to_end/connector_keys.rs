@@ -93,7 +93,7 @@ fn a_key_is_paid_once_while_one_wallet_becomes_two() {
 }
 
 #[test]
-fn also_if_both_pay_it_at_once() {
+fn a_key_is_paid_once_by_two_copies_that_pay_it_at_once() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [common, other] = &wallets(&folder);
@@ -132,7 +132,7 @@ fn pay_unclaimed(folder: &Folder, from: &str, key: &str) {
 }
 
 #[test]
-fn also_if_the_two_copies_have_no_wallet_in_common() {
+fn a_key_is_paid_once_by_two_copies_with_no_wallet_in_common() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [one, other] = &wallets(&folder);
@@ -149,7 +149,7 @@ fn also_if_the_two_copies_have_no_wallet_in_common() {
 }
 
 #[test]
-fn also_if_that_wallet_is_added_to_another_copy_later() {
+fn a_key_is_paid_once_if_its_wallet_is_added_to_another_copy_later() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [common, added] = &wallets(&folder);
@@ -190,7 +190,7 @@ fn a_payment_outside_the_group_changes_no_answer_of_the_group() {
 }
 
 #[test]
-fn also_by_a_copy_whose_only_wallet_had_no_account_then() {
+fn a_copy_whose_only_wallet_had_no_account_gives_the_groups_answer() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [late] = &empty_wallets(&folder);
@@ -393,7 +393,7 @@ fn a_rejection_that_a_copy_has_only_looked_up_outlasts_a_loss() {
 }
 
 #[test]
-fn so_does_one_that_only_another_copy_of_the_database_has_told() {
+fn a_rejection_that_only_another_copy_of_the_database_has_told_outlasts_a_loss() {
     let (folder, postgres) = (Folder::new(), crate::postgres::Postgres::start());
     let (localnet, go_back) = crate::feed::network_that_can_go_back(&folder);
     let copy = |outbox| {
@@ -525,7 +525,7 @@ fn pay_plainly(folder: &Folder, from: &str, to: &str, key: &str) -> TransferId {
 }
 
 #[test]
-fn nor_one_that_no_outbox_has_made() {
+fn another_wallets_rejection_hides_no_payment_that_was_made_without_an_outbox() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let paid = pay_plainly(&folder, ALICE, BOB, "KEY");

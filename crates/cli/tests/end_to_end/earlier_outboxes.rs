@@ -76,12 +76,12 @@ fn all_answer_as_before(sample: &str, first_port: u16, outboxes: &[&str]) {
 }
 
 #[test]
-fn that_of_eaedd3b() {
+fn the_outbox_of_eaedd3b_answers_as_before() {
     all_answer_as_before("eaedd3b-outbox", 6780, &["eaedd3b"]);
 }
 
 #[test]
-fn those_of_the_later_releases_with_a_veto_and_a_rejection_that_a_loss_has_undone() {
+fn later_outboxes_answer_as_before_with_a_veto_and_an_undone_rejection() {
     all_answer_as_before(
         "5a038357-outboxes",
         6760,

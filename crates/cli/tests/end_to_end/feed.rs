@@ -205,7 +205,7 @@ fn a_feed_stops_where_the_log_has_gone_back_and_then_files_every_new_credit() {
 }
 
 #[test]
-fn so_does_one_whose_handover_was_lost() {
+fn a_feed_whose_handover_was_lost_stops_and_then_files_every_new_credit() {
     let folder = Folder::new();
     let (localnet, go_back) = network_that_can_go_back(&folder);
     let connector = watching_bob(&folder, "--from 1 --handovers connector.json");
@@ -223,7 +223,7 @@ fn so_does_one_whose_handover_was_lost() {
 }
 
 #[test]
-fn so_does_one_whose_database_was_lost_too() {
+fn a_feed_whose_database_was_lost_too_stops_where_the_log_has_gone_back() {
     let folder = Folder::new();
     let (localnet, go_back) = network_that_can_go_back(&folder);
     let connector = Connector::start(&folder, NOTARY);
@@ -318,17 +318,17 @@ fn after_a_loss_that_was_filed_through(damage: &str) {
 }
 
 #[test]
-fn it_finds_a_credit_that_is_missing_before_the_last_movement() {
+fn a_feed_finds_a_credit_that_is_missing_before_the_last_movement() {
     after_a_loss_that_was_filed_through("DELETE FROM movements");
 }
 
 #[test]
-fn and_one_that_is_void() {
+fn a_feed_finds_a_filed_credit_that_is_void() {
     after_a_loss_that_was_filed_through("UPDATE movements SET json = json_set(json, '$.time', '')");
 }
 
 #[test]
-fn also_for_a_wallet_that_has_no_movement_yet() {
+fn a_feed_finds_a_missing_credit_of_a_wallet_that_has_no_movement_yet() {
     let folder = Folder::new();
     let _localnet = after_a_loss_without_bookmarks(&folder, CAROL, CAROL);
     let (connector, carol) = (Connector::start(&folder, NOTARY), folder.wallet(CAROL).id());
@@ -347,7 +347,7 @@ fn also_for_a_wallet_that_has_no_movement_yet() {
 
 /// It has no movement and no order, so nothing in it differs from a database that 5a038357 began there.
 #[test]
-fn also_if_5a038357_has_migrated_the_database_and_left_no_sign_of_its_origin() {
+fn a_feed_finds_a_missing_credit_in_a_database_that_5a038357_has_migrated() {
     let folder = Folder::new();
     let _localnet = after_a_loss_without_bookmarks(&folder, CAROL, CAROL);
     let migration = include_str!("../../../connector/src/schema/13.sql");
@@ -414,7 +414,7 @@ fn a_database_that_is_restored_or_lost_gets_its_watched_wallets_back() {
 }
 
 #[test]
-fn also_one_that_was_watched_from_before_the_feeds_beginning() {
+fn a_restored_database_gets_back_a_wallet_watched_from_before_the_feeds_beginning() {
     let folder = Folder::new();
     let (_localnet, connector) =
         (folder.localnet(1), Connector::start(&folder, &format!("--from 1 {NOTARY}")));
@@ -459,7 +459,7 @@ fn a_feed_whose_whole_machine_is_restored_stops_and_misses_nothing() {
 }
 
 #[test]
-fn so_does_one_that_has_gone_back_to_before_its_first_start() {
+fn a_feed_that_has_gone_back_to_before_its_first_start_stops_and_misses_nothing() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let start = || Connector::start(&folder, &format!("--from 1 {NOTARY}"));
@@ -481,7 +481,7 @@ fn so_does_one_that_has_gone_back_to_before_its_first_start() {
 }
 
 #[test]
-fn and_one_whose_options_have_lost_a_wallet() {
+fn a_restored_feed_whose_options_have_lost_a_wallet_stops_and_misses_nothing() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let start = |wallets| {
@@ -512,7 +512,7 @@ fn a_feed_without_a_key_goes_back_for_a_wallet_of_its_file() {
 
 /// Nothing outside its machine knows of the lost line (docs/spec/promises.md).
 #[test]
-fn also_for_a_line_that_a_restore_has_taken_from_that_file() {
+fn a_feed_without_a_key_goes_back_for_a_line_that_a_restore_took_from_its_file() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let start =
@@ -554,7 +554,7 @@ fn no_feed_stops_for_the_calls_of_another_in_the_same_place() {
 }
 
 #[test]
-fn its_own_wallets_are_always_watched_and_a_call_needs_a_key_with_an_account() {
+fn a_connectors_own_wallets_are_always_watched_and_a_call_needs_a_key_with_an_account() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     wait_for(&Connector::start(&folder, &format!("--key {BOB}")), &["25.00"]);
@@ -783,7 +783,7 @@ fn a_migration_does_not_read_all_movements_for_each_idle_wallet() {
 }
 
 #[test]
-fn so_is_one_that_sqlite_restores() {
+fn a_backup_that_sqlite_restores_is_migrated_under_a_running_connector() {
     let folder = Folder::new();
     let (_localnet, connector) = (folder.localnet(1), watching_bob(&folder, "--from 1"));
     let (tables, network) =

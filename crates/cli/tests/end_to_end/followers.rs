@@ -35,7 +35,7 @@ fn assert_ends(folder: &Folder, name: &str, mut follower: Process, cause: &str) 
 }
 
 #[test]
-fn one_that_is_restarted_before_its_first_movement_misses_none() {
+fn a_follower_that_is_restarted_before_its_first_movement_misses_none() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let first = start(&folder, "first", &format!("follow {BOB}"));

@@ -198,7 +198,7 @@ fn each_no_that_was_told_outlasts_a_loss_and_then_its_folder() {
 }
 
 #[test]
-fn so_does_a_conflict_over_the_life_of_a_hold() {
+fn a_conflict_over_the_life_of_a_hold_outlasts_a_loss() {
     let folder = Folder::new();
     let (localnet, go_back) = network_that_can_go_back(&folder);
     let hold = |life: &str| {

@@ -52,7 +52,7 @@ fn complaint(connector: &Connector, path: &str) -> String {
 }
 
 #[test]
-fn its_feed_is_the_one_that_the_log_gives_through_a_kill_and_from_any_position() {
+fn a_feed_of_own_wallets_equals_the_logs_through_a_kill_and_from_any_position() {
     let folder = Folder::new();
     let _localnet = private(&folder, 4);
     let keys = format!("--key {BOB} --key {PROVIDER} --group-key {BOB}");
@@ -141,7 +141,7 @@ async fn a_long_backlog_comes_in_stretches_that_leave_nothing_out() {
 }
 
 #[test]
-fn it_watches_no_wallet_that_it_may_not_read_and_leaves_none_out_unasked() {
+fn a_connector_watches_no_wallet_that_it_may_not_read_and_leaves_none_out_unasked() {
     let folder = Folder::new();
     let _localnet = private(&folder, 1);
     let carol = folder.wallet(CAROL).id();
@@ -212,7 +212,7 @@ fn a_wallets_pass_is_enough_to_follow_it() {
 }
 
 #[test]
-fn its_feed_stops_where_a_loss_has_undone_what_it_filed() {
+fn a_feed_of_own_wallets_stops_where_a_loss_has_undone_what_it_filed() {
     let folder = Folder::new();
     drop(private(&folder, 1));
     shell(&folder, "mkdir image; cp -a localnet/validator-0 localnet/signer-0 image");

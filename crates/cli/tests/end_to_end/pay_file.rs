@@ -73,7 +73,7 @@ fn each_row_is_paid_once_across_kills_a_spreadsheet_and_a_lost_outbox() {
 }
 
 #[test]
-fn it_reads_what_spreadsheets_save_and_names_the_row_that_it_refuses() {
+fn pay_file_reads_what_spreadsheets_save_and_names_the_row_that_it_refuses() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let before = balance(&folder);

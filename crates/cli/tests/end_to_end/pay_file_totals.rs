@@ -71,7 +71,7 @@ fn no_respelling_is_paid_again() {
 }
 
 #[test]
-fn nor_is_that_of_a_settled_hold() {
+fn the_respelled_reference_of_a_settled_hold_is_not_paid_again() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let terms = format!("--amount 1 --resolver {ALICE} --expires-in 1h --reference 000777");

@@ -51,7 +51,7 @@ async fn a_wait_for_the_validators_does_not_move_a_chosen_deadline() {
 
 /// The command signs a pass before it makes its order.
 #[test]
-fn nor_does_a_wait_before_the_order_is_made_move_the_end_of_valid_for() {
+fn a_wait_before_the_order_is_made_does_not_move_the_end_of_valid_for() {
     let folder = Folder::new();
     let _network = folder.localnet(1);
     let (line, key) = hsm_key(&folder, "hsm");

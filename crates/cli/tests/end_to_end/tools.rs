@@ -49,7 +49,7 @@ fn an_expired_certificate_shows_and_its_renewal_needs_no_restart_and_survives_a_
 }
 
 #[test]
-fn it_serves_health_and_reflection_and_tells_proxies_not_to_buffer_a_stream() {
+fn the_api_serves_health_and_reflection_and_tells_proxies_not_to_buffer_a_stream() {
     let folder = Folder::new();
     let localnet = folder.localnet(1);
     let call = |method: &str, message: &[u8]| {

@@ -284,7 +284,7 @@ fn a_halted_network_carries_on_with_a_member_that_has_a_gap_and_one_that_missed_
 }
 
 #[test]
-fn so_does_one_that_has_handed_over_to_version_3() {
+fn a_halted_network_that_has_handed_over_to_version_3_carries_on() {
     carry_on_after_the_halt("0ee91255-halted-for-3", raise_version);
 }
 

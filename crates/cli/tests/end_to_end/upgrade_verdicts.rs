@@ -276,6 +276,6 @@ fn e14_a_wiped_member_joins_past_that_history_and_is_not_called_forked() {
 }
 
 #[test]
-fn e14_so_do_three_with_one_survivor_and_its_seal() {
+fn e14_three_wiped_members_join_with_one_survivor_and_its_seal() {
     assert_rejoin_an_early_history(&[1, 2, 3]);
 }

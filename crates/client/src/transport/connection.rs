@@ -292,7 +292,7 @@ mod tests {
     }
 
     #[test]
-    fn but_for_a_minute_in_all_and_not_for_a_validator_that_is_behind() {
+    fn a_client_waits_a_minute_in_all_and_not_for_a_validator_that_is_behind() {
         let (behind, over) = (Status::unavailable(""), Status::resource_exhausted(""));
         let asked = [(behind, 500), (over.clone(), 25_000), (over.clone(), u64::MAX), (over, 900)];
         let mut patience = LATEST_ANSWER;

@@ -248,7 +248,7 @@ async fn a_balance_does_not_trail_another_clients_receipt() {
 }
 
 #[tokio::test]
-async fn nor_does_that_of_a_client_that_is_limited_to_a_liar_and_one_other() {
+async fn a_balance_does_not_trail_for_a_client_limited_to_a_liar_and_one_other() {
     let (keys, now) = (TestNetwork::new(4), SystemTime::now().into());
     let scripts = [(0, 10), (1, 11)].map(|it| validator(&keys, it, now, |_| {}));
     let client = client_of(&keys, scripts).await;

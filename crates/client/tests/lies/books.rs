@@ -193,7 +193,7 @@ async fn a_liar_hides_no_key() {
 }
 
 #[tokio::test]
-async fn nor_does_it_bring_a_horizon_nearer_and_only_who_chose_that_has_one() {
+async fn a_liar_brings_no_horizon_nearer_and_only_who_chose_one_has_one() {
     let log = Log::new(0, (0..12).rev().map(|days| days * DAY));
     for lie in [Lie::None, Lie::OldestRecord] {
         let folder = tempfile::tempdir().unwrap();

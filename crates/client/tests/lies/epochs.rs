@@ -260,7 +260,7 @@ async fn k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older() {
 
 /// Member 0 is up, so the liar at its former URL can get its true signatures.
 #[tokio::test]
-async fn k4_nor_with_that_members_signature_on_another_challenge_or_height() {
+async fn k4_a_former_url_gains_nothing_from_a_signature_on_another_challenge_or_height() {
     let played_back = |it| LatestHeight { challenge: Digest::default(), ..it };
     let lowered = |it| LatestHeight { height: Height(30), ..it };
     for signed in [played_back, lowered] {
@@ -340,7 +340,7 @@ async fn k4_a_liar_at_a_former_url_cannot_make_a_paid_transfer_refused() {
 
 /// Member 2 lies, and holds the former URLs of members 0 and 1.
 #[tokio::test]
-async fn k4_nor_end_the_log() {
+async fn k4_a_liar_at_a_former_url_cannot_end_the_log() {
     let truth = Story::new().then(&[0, 1, 2, 3]).then(&[0, 1, 2, 3]).truth();
     let empty = || Script::default().always("GetLog", proto::LogPage::default());
     let log = async |last: Script| {
@@ -572,7 +572,7 @@ async fn k6_a_handover_that_an_answer_has_taught_is_compared_too() {
 }
 
 #[test]
-fn k6_also_if_the_committee_is_replaced_outside_the_runtime() {
+fn k6_handovers_are_compared_if_the_committee_is_replaced_outside_the_runtime() {
     let (story, fork) = (Story::new().then(&[4, 1, 2, 3]), Story::new().then(&[6, 7, 8, 9]));
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(story.client([story.honest()]));

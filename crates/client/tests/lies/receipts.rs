@@ -242,7 +242,7 @@ async fn a_transfer_of_another_network_is_not_called_expired() {
 }
 
 #[tokio::test]
-async fn nor_is_an_id_that_may_be_another_networks() {
+async fn an_id_that_may_be_another_networks_is_not_called_expired() {
     let keys = TestNetwork::new(4);
     let client = client_of(&keys, calling_all_expired()).await;
     let foreign = TestNetwork::new(5).transfer(0, 1, 5);
@@ -260,7 +260,7 @@ async fn nor_is_an_id_that_may_be_another_networks() {
 }
 
 #[tokio::test]
-async fn nor_does_an_outbox_free_its_reference() {
+async fn an_outbox_does_not_free_a_reference_on_another_networks_word() {
     let (keys, folder) = (TestNetwork::new(5), tempfile::tempdir().unwrap());
     let now = SystemTime::now().into();
     let own = client_of(&keys, (0..5).map(|at| telling_on(keys.clone(), at, now, now))).await;

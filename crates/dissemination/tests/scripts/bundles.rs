@@ -94,7 +94,7 @@ fn d9_a_leader_that_drags_builds_up_no_backlog_even_in_a_small_committee() {
 
 /// The same leader, and authors that each fill ten batches a second.
 #[test]
-fn d9_nor_a_backlog_of_full_batches() {
+fn d9_a_leader_that_drags_builds_up_no_backlog_of_full_batches() {
     tidewater_testkit::expect_failure("batches-11", "a backlog of", || {
         let mut cluster = without_statements(Cluster::with(4, |it| it.max_batch_bytes = 1 << 16));
         for turn in 1..=14 * 12 {

@@ -285,7 +285,7 @@ mod tests {
 
     /// The room that the lower limit saves is not free until the former is no longer honoured.
     #[test]
-    fn g14_nor_is_it_ready_to_trade_a_lower_limit_on_deadlines_for_more_accounts() {
+    fn g14_the_plan_does_not_trade_a_lower_limit_on_deadlines_for_more_accounts() {
         let network = TestNetwork::new(4);
         let mut epochs = Epochs::new(network.committee.clone());
         let trade = |Handover { configuration, .. }: &mut Handover| {

@@ -76,10 +76,8 @@ fn reset_mark(
     let (custody, epoch) = (Custody::open(config, keys)?, store.epoch());
     let seat = identity.seat_in(Epochs::assume(founders.clone(), store.handovers()));
     let mark_after = |request| {
-        custody
-            .call(founders.network(), &seat.keys, &request)?
-            .into_mark()
-            .map_err(SetupError::Signer)
+        let reply = custody.call(founders.network(), &seat.keys, &request)?;
+        reply.into_mark().map_err(SetupError::Signer)
     };
     let held = seat.handover_hash();
     let mark = mark_after(Request::Status)?;

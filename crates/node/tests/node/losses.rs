@@ -149,7 +149,7 @@ fn s11_a_member_that_has_forgotten_counts_only_once_it_has_taken_up_its_archive(
 }
 
 #[test]
-fn s11_nor_does_one_count_that_is_restored_after_it_has_accepted_the_loss() {
+fn s11_a_member_that_is_restored_after_it_has_accepted_the_loss_does_not_count() {
     let mut testnet = Testnet::running(4);
     let (config, backup) = (testnet.configs[0].clone(), testnet.folder.path().join("backup"));
     testnet.stop(0);
@@ -335,7 +335,7 @@ fn h12_no_backup_of_a_folder_or_an_archive_brings_undone_blocks_back() {
 /// The folder has the record of the loss before it first sees the backup. It gets that from its signer,
 /// or from the backup itself, into which the validator has put it while it ran.
 #[test]
-fn h12_nor_does_an_archive_that_turns_up_once_the_empty_folder_knows_of_the_loss() {
+fn h12_an_archive_that_turns_up_late_brings_no_undone_blocks_back() {
     for has_run_with_it in [false, true] {
         let (mut testnet, void) = after_a_loss(of_version_5(), 60);
         go_on_without_member_0(&mut testnet);
@@ -365,7 +365,7 @@ fn h12_nor_does_an_archive_that_turns_up_once_the_empty_folder_knows_of_the_loss
 }
 
 #[test]
-fn h12_nor_does_one_give_void_receipts_if_its_signer_is_away_or_has_a_damaged_record() {
+fn h12_a_backup_gives_no_void_receipts_if_its_signer_is_away_or_has_a_damaged_record() {
     let (mut testnet, void) = after_a_loss(of_version_5(), 5);
     go_on_without_member_0(&mut testnet);
     testnet.stop(1);
@@ -548,7 +548,7 @@ fn h11_a_member_that_never_accepted_the_loss_gives_no_void_receipt_from_an_undon
 
 /// Its certificates then outrank those of the true branch, so it can stand in an election.
 #[test]
-fn s11_nor_if_the_undone_branch_has_come_to_a_later_round() {
+fn s11_no_void_receipt_comes_from_an_undone_branch_that_has_a_later_round() {
     undone_archive_gives_no_void_receipt(3);
 }
 
@@ -975,13 +975,13 @@ fn s12_no_payment_that_a_member_holds_in_full_goes_with_an_incomplete_commit() {
 
 /// The proof then needs the vote of the member that holds the blocks.
 #[test]
-fn s12_nor_if_another_member_is_left_out() {
+fn s12_no_payment_held_in_full_is_dropped_if_another_member_is_left_out() {
     keep_the_start_of_an_incomplete_commit(Testnet::write(4), 0, 3);
 }
 
 /// In version 5 the epoch goes on, so a checkpoint must not bring the dropped blocks back.
 #[test]
-fn s12_nor_if_it_has_made_and_archived_a_checkpoint_inside_that_commit() {
+fn s12_no_payment_held_in_full_is_dropped_after_a_checkpoint_inside_that_commit() {
     let mut testnet = Testnet::write_with_small_cuts(4).in_version(5);
     testnet.configs[0].archive.history_per_checkpoint = std::num::NonZeroU64::MIN;
     keep_the_start_of_an_incomplete_commit(testnet, 3, 4);
@@ -1008,7 +1008,7 @@ fn s11_a_backup_from_before_a_drop_is_refused_after_another_acceptance_too() {
 }
 
 #[test]
-fn s11_nor_does_an_acceptance_on_an_emptied_folder_or_on_that_backup_let_it_start() {
+fn s11_no_acceptance_on_an_emptied_folder_or_a_backup_from_before_a_drop_lets_that_start() {
     let (testnet, restore) = after_a_drop();
     let (config, genesis) = (&testnet.configs[0], testnet.genesis.hash());
     fs::remove_dir_all(&config.data).unwrap();

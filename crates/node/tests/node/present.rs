@@ -142,7 +142,7 @@ fn c9_a_validator_that_has_yet_to_notice_its_lag_calls_no_repeat_of_an_acked_tra
 }
 
 #[test]
-fn c9_nor_on_a_stream() {
+fn c9_a_validator_that_lags_calls_no_repeat_of_an_acked_transfer_pending_on_a_stream() {
     let is_lost = |input: &Input| is_about_blocks(input) || matches!(input, Input::Submit { .. });
     let (testnet, _) = with_defect(4, Defect::Ignores(is_lost));
     let mut acked = testnet.transfer();

@@ -53,7 +53,7 @@ fn h11_a_member_that_reaches_nobody_gives_no_void_receipt() {
 }
 
 #[test]
-fn h11_nor_does_it_give_a_lost_handover() {
+fn h11_a_member_that_reaches_nobody_gives_no_lost_handover() {
     let (mut testnet, _) = after_a_loss_of(Testnet::write(4), 1, 1);
     (1..4).for_each(|index| std::fs::remove_file(testnet.mark_path(index)).unwrap());
     go_on_without_member_0(&mut testnet);
@@ -64,7 +64,7 @@ fn h11_nor_does_it_give_a_lost_handover() {
 
 /// One was left out, and the other is restored from before the loss, with its mark.
 #[test]
-fn h11_nor_do_two_that_hear_only_each_other() {
+fn h11_two_members_that_hear_only_each_other_give_nothing_void() {
     let (mut testnet, void) = after_a_loss(Testnet::write(4), 1);
     go_on_without_member_0(&mut testnet);
     testnet.wait_for_handover(1, 1);

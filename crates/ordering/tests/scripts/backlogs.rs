@@ -110,7 +110,7 @@ fn l4_a_leader_that_orders_only_old_bundles_is_deposed_since_a_newer_one_restart
 }
 
 #[test]
-fn l4_nor_does_one_batch_of_each_author_in_every_block_excuse_it() {
+fn l4_one_batch_of_each_author_in_every_block_excuses_no_leader() {
     let mut backlog = Backlog::new();
     for _ in 0..100 {
         backlog.grow(ms(100), BATCH_INTERVAL);
@@ -120,7 +120,7 @@ fn l4_nor_does_one_batch_of_each_author_in_every_block_excuse_it() {
 }
 
 #[test]
-fn l4_but_each_authors_newest_bundle_pays_for_all_before_it() {
+fn l4_each_authors_newest_bundle_pays_for_all_before_it() {
     let mut backlog = Backlog::new();
     let failed_rounds = backlog.network.failed_rounds();
     backlog.grow(ms(300), ms(1));

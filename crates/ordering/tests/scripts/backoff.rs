@@ -50,7 +50,7 @@ fn l5_a_liar_that_feigns_dissent_cannot_keep_a_slow_voter_out_of_every_election(
 }
 
 #[test]
-fn l5_nor_out_of_the_first() {
+fn l5_a_liar_cannot_keep_a_slow_voter_out_of_the_first_election() {
     let lost = rounds_lost_to_feigned_dissent();
     expect_failure("limits-19", "rounds failed", || assert!(lost == 1, "{lost} rounds failed"));
 }
@@ -87,7 +87,7 @@ fn p6_their_waits_shrink_once_they_are_well() {
 }
 
 #[test]
-fn p6_so_do_those_of_slow_disks_even_if_there_is_nothing_to_sign() {
+fn p6_the_waits_of_slow_disks_shrink_even_if_there_is_nothing_to_sign() {
     let mut network = Network::local(7);
     network.nodes.iter_mut().for_each(|node| node.disk_slowness = ms(30_000));
     network.run(ms(900_000));

@@ -65,7 +65,7 @@ fn l4_liars_that_are_banned_here_and_give_up_there_draw_no_complaint() {
 }
 
 #[test]
-fn l4_nor_do_they_make_more_of_a_restart_than_the_rounds_that_it_sits_out() {
+fn l4_banned_liars_make_no_more_of_a_restart_than_the_rounds_that_it_sits_out() {
     for size in [4, 7, 10] {
         for restart_at in (0..25).step_by(6) {
             let (mut network, liars) = with_liars(size);

@@ -211,7 +211,7 @@ fn l5_a_batch_that_is_dated_ahead_does_not_hide_candidates_from_a_slow_clock() {
 }
 
 #[test]
-fn l5_nor_does_a_parent_that_is_dated_ahead() {
+fn l5_a_parent_that_is_dated_ahead_does_not_hide_candidates_from_a_slow_clock() {
     let (mut network, leader) = bare_quorum_with_a_slow_clock();
     let parent = child(highest_qc(&network), network.now + ms(1_000), false, Vec::new());
     let everyone = network.running();
@@ -251,7 +251,7 @@ fn l5_a_validator_that_votes_early_waits_for_the_others() {
 }
 
 #[test]
-fn l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile() {
+fn l5_an_early_voter_holds_no_certificate_against_the_winner_while_it_waits() {
     let parameters = Parameters { batch_interval_ms: 1_000, ..Parameters::for_committee_of(7) };
     let mut network = Network::unstarted(TestNetwork::with(7, 1, parameters));
     network.config.election_window = ms(1_000);
@@ -285,7 +285,7 @@ fn l5_nor_does_it_hold_a_certificate_against_the_winner_meanwhile() {
 /// The deposed leader's last proposal claims a far round, so that no later block seems to be new.
 /// The window is as long as a patient one, and the winner's next block is slower than the commit.
 #[test]
-fn l5_nor_its_statement_whatever_the_last_leader_has_claimed() {
+fn l5_an_early_voter_holds_no_statement_against_the_winner_whatever_was_claimed() {
     let mut network = Network::unstarted(TestNetwork::new(7));
     network.config.election_window = ms(1_000);
     let mut network = network.started();

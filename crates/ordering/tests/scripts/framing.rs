@@ -109,7 +109,7 @@ fn l4_a_leader_is_not_blamed_for_closing_a_round_whose_last_vote_waits_for_a_slo
 }
 
 #[test]
-fn l4_nor_for_a_certificate_that_is_not_yet_in_force_on_its_own_slow_clock() {
+fn l4_a_leader_is_not_blamed_for_a_certificate_not_yet_in_force_on_its_slow_clock() {
     for asks_for_closing in [false, true] {
         let complaints = Frame::new(200, |it| it.leader).complaints_despite(|frame| {
             if asks_for_closing {
@@ -124,7 +124,7 @@ fn l4_nor_for_a_certificate_that_is_not_yet_in_force_on_its_own_slow_clock() {
 
 /// The liar's vote lets one validator begin each round long before the leader can.
 #[test]
-fn l4_nor_for_opening_a_round_with_a_block_that_waits_for_a_slow_clock() {
+fn l4_a_leader_is_not_blamed_for_opening_with_a_block_that_waits_for_a_slow_clock() {
     let complaints = Frame::new(25, |it| it.near).complaints_despite(|frame| {
         frame.ask_for_closing();
         let round = |it| frame.network.machine(it).status().round;
@@ -136,7 +136,7 @@ fn l4_nor_for_opening_a_round_with_a_block_that_waits_for_a_slow_clock() {
 }
 
 #[test]
-fn l4_nor_for_a_certificate_that_has_expired_by_the_date_of_its_next_block() {
+fn l4_a_leader_is_not_blamed_for_a_certificate_that_expires_before_its_next_block() {
     let complaints = Frame::new(200, |it| it.far).complaints_despite(|frame| {
         frame.post_date_next_block();
         let header = frame.dated(frame.far, Duration::ZERO).statement.batches[0];
@@ -149,7 +149,7 @@ fn l4_nor_for_a_certificate_that_has_expired_by_the_date_of_its_next_block() {
 
 /// Two bundles fall due within one wake-up, so only the newer is passed. Its one batch expires on the way.
 #[test]
-fn l4_nor_for_a_bundle_whose_newer_stand_in_has_nothing_left_to_order() {
+fn l4_a_leader_is_not_blamed_for_a_bundle_whose_stand_in_has_nothing_left_to_order() {
     let mut network = Network::local(4);
     let [leader, liar, far, _] = network.leaders()[..] else { unreachable!("there are four") };
     network.meddle(move |letter| {
@@ -201,7 +201,7 @@ fn l4_even_the_greatest_skew_and_the_shortest_lifetime_let_no_leader_censor() {
 
 /// The greatest skew, with the shortest life of batches that a ceremony or an amendment accepts.
 #[test]
-fn l4_nor_let_a_liar_frame_one_with_a_certificate_that_has_expired_on_its_clock() {
+fn l4_no_liar_frames_a_leader_with_a_certificate_that_has_expired_on_its_clock() {
     let usual = Parameters { max_clock_skew_ms: 5_000, ..Parameters::for_committee_of(4) };
     let with_life = |max_batch_lifetime_ms| {
         TestNetwork::with(4, 1, Parameters { max_batch_lifetime_ms, ..usual.clone() })

@@ -111,7 +111,7 @@ fn l4_a_leader_cannot_order_only_what_an_author_complains_of() {
 }
 
 #[test]
-fn l4_nor_hold_back_f_authors_that_make_batches_as_fast_as_they_may() {
+fn l4_a_leader_cannot_hold_back_f_authors_that_make_batches_as_fast_as_they_may() {
     for size in [4, 10, 31] {
         let mut network = Network::worldwide(size);
         network.load(&network.everyone(), ms(2_000));
@@ -165,7 +165,7 @@ fn l4_blocks_that_are_too_small_for_every_author_do_not_excuse_a_censor() {
 
 /// A liar shows the followers an old batch that expires late, and the leader new ones that expire sooner.
 #[test]
-fn l4_but_they_excuse_a_leader_that_takes_the_oldest_first() {
+fn l4_blocks_that_are_too_small_excuse_a_leader_that_takes_the_oldest_first() {
     let mut network = with_small_blocks();
     let (leader, followers) = (network.leader(), network.followers());
     let (liar, failed_rounds) = (followers[0], network.failed_rounds());

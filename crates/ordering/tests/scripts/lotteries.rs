@@ -254,14 +254,14 @@ fn p6_holds_against_a_few_wins_also_at_the_longest_intervals() {
 }
 
 #[test]
-fn p6_and_in_a_large_committee_too() {
+fn p6_holds_against_a_few_wins_in_a_large_committee() {
     assert!(recovery_if_liars_win(Network::local(40), 4) < ms(10_000));
     let took = recovery_if_liars_win(with_the_longest_accepted_intervals(40), 4);
     assert!(took < ms(10_000), "recovery took {took:?}");
 }
 
 #[test]
-fn p6_and_if_the_winners_carry_only_junk() {
+fn p6_holds_against_a_few_wins_if_the_winners_carry_only_junk() {
     for (size, liars) in [(13, 4), (40, 5)] {
         let took = recovery_if_winners_carry_junk(with_the_longest_accepted_intervals(size), liars);
         assert!(took < ms(10_000), "recovery took {took:?} among {size}");

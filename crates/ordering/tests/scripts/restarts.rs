@@ -128,7 +128,7 @@ fn s6_an_answer_to_a_ping_from_before_the_start_does_not_count() {
 
 /// A process that goes on from an old block (T3) passes through the times of earlier processes.
 #[test]
-fn s6_nor_does_an_answer_to_an_earlier_process_whose_time_was_later() {
+fn s6_an_answer_to_an_earlier_process_whose_time_was_later_does_not_count() {
     let mut network = Network::local(4);
     let (restarted, later) = (network.followers()[0], network.now + ms(123));
     network.crash(restarted);

@@ -96,13 +96,13 @@ fn assert_hoard_deposes_nobody(size: usize, pause: Duration) {
 }
 
 #[test]
-fn l4_nor_does_a_hoard_that_its_authors_announce_bit_by_bit() {
+fn l4_a_hoard_that_its_authors_announce_bit_by_bit_does_not_depose_the_leader() {
     [31, 49, 100].into_iter().for_each(|size| assert_hoard_deposes_nobody(size, ms(40)));
 }
 
 /// There followers take announcements more often, and the leader has less time for each.
 #[test]
-fn l4_nor_in_a_small_committee() {
+fn l4_a_hoard_does_not_depose_the_leader_of_a_small_committee() {
     for (size, pause_ms) in [(4, 2), (7, 6), (10, 10), (16, 24)] {
         assert_hoard_deposes_nobody(size, ms(pause_ms));
     }

@@ -49,7 +49,7 @@ fn l10_statements_order_every_batch_in_committees_of_every_small_size() {
 }
 
 #[test]
-fn l10_and_with_real_signatures() {
+fn l10_statements_order_every_batch_with_real_signatures() {
     let mut network = Network::unstarted(TestNetwork::with_real_keys(13)).started();
     let batch = network.state(2);
     assert_all_ordered(&mut network, &[batch]);
@@ -89,7 +89,7 @@ fn l10_a_backlog_that_is_longer_than_a_row_moves_up() {
 }
 
 #[test]
-fn l10_so_do_the_backlogs_of_a_hundred_authors_that_no_block_could_hold() {
+fn l10_the_backlogs_of_a_hundred_authors_move_up_although_no_block_could_hold_them() {
     let mut network = Network::local(100);
     let authors = network.everyone().repeat(Row::MAX_BATCHES);
     let batches: Vec<_> = authors.into_iter().map(|author| network.state(author)).collect();

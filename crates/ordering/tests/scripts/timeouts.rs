@@ -20,7 +20,7 @@ fn p6_a_leader_that_dies_as_a_starvation_ends_is_not_waited_for_as_if_it_went_on
 }
 
 #[test]
-fn p6_nor_is_one_that_falls_silent_then_and_goes_on_answering_pings() {
+fn p6_a_leader_that_answers_only_pings_after_a_starvation_is_not_waited_for() {
     let mut network = just_starved();
     let leader = network.leader();
     network.meddle(move |letter| {

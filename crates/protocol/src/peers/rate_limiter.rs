@@ -141,7 +141,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     #[test]
-    fn it_refills_at_its_rate_up_to_one_burst() {
+    fn a_limiter_refills_at_its_rate_up_to_one_burst() {
         let (start, mut limiter) = (Instant::now(), RateLimiter::new(100, SECOND));
         assert_eq!(limiter.available(start), 100);
         limiter.spend(start, 150);

@@ -61,7 +61,7 @@ mod tests {
     };
 
     #[test]
-    fn it_agrees_with_checking_each_alone_whatever_is_changed() {
+    fn checking_together_agrees_with_checking_each_alone_whatever_is_changed() {
         let entry = |at: u8| LogEntry {
             id: TransferId([at; 32]),
             position: Position(at.into()),

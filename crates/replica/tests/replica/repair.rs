@@ -228,7 +228,7 @@ fn assert_holds_blocks(rig: &Rig, last: u64) {
 }
 
 #[test]
-fn w10_so_is_a_lost_batch_that_a_later_block_takes_from_memory() {
+fn w10_a_lost_batch_that_a_later_block_takes_from_memory_is_mended() {
     let history = History::new();
     let peer = Rig::at(&history, BLOCKS);
     let mut rig = Rig::at(&history, 0);

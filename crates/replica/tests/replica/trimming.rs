@@ -124,7 +124,7 @@ fn w12_a_full_disk_keeps_the_only_copy_of_a_cut_but_not_the_scraps_that_a_join_l
 }
 
 #[test]
-fn w12_nor_does_one_failed_read_cost_that_copy() {
+fn w12_one_failed_read_does_not_cost_the_only_copy_of_a_cut() {
     let history = History::new();
     let mut rig = without_its_first_chunk(&history);
     rig.disk.set_capacity(Some(rig.disk.used_bytes() + rig.store.options().reserve_bytes / 2));
@@ -217,7 +217,7 @@ fn assert_replays_to(rig: &mut Rig, last: u64) {
 }
 
 #[test]
-fn w12_nor_does_one_that_has_lost_its_newest_checkpoint() {
+fn w12_a_start_that_has_lost_its_newest_checkpoint_needs_no_archive() {
     let history = History::new();
     let rig = Rig::aged(&history);
     rig.objects().faults.lock().is_unreachable = true;

@@ -25,7 +25,7 @@ fn w15_a_turn_counts_no_copy_that_lacks_an_object_whatever_the_cache_holds() {
 }
 
 #[test]
-fn w15_nor_is_it_whole_after_a_start_or_ten_minutes_later() {
+fn w15_a_copy_that_lacks_an_object_is_not_whole_after_a_start_or_ten_minutes_later() {
     let history = History::new();
     for (harm, is_restarted) in HARMS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut rig = Rig::aged(&history);
@@ -41,7 +41,7 @@ fn w15_nor_is_it_whole_after_a_start_or_ten_minutes_later() {
 }
 
 #[test]
-fn w15_nor_from_the_moment_that_a_read_of_the_write_log_has_failed() {
+fn w15_a_copy_is_not_whole_once_a_read_of_the_write_log_has_failed() {
     let history = History::new();
     let options = Options { cache_bytes: 0, ..Options::tiny() };
     let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
@@ -53,7 +53,7 @@ fn w15_nor_from_the_moment_that_a_read_of_the_write_log_has_failed() {
 }
 
 #[test]
-fn w15_nor_while_its_archive_cannot_be_listed() {
+fn w15_a_copy_is_not_whole_while_its_archive_cannot_be_listed() {
     let history = History::new();
     let mut rig = Rig::aged(&history);
     rig.objects().faults.lock().is_unreachable = true;

@@ -56,7 +56,7 @@ impl Script {
 }
 
 #[test]
-fn it_asks_until_it_reaches_the_proven_height() {
+fn a_validator_asks_until_it_reaches_the_proven_height() {
     let mut script = Script::new(1);
     script.requester.on_behind(START_UPTIME, Height(5));
     let (first, from) = script.asks().unwrap();

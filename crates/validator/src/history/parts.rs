@@ -295,12 +295,12 @@ mod tests {
     }
 
     #[test]
-    fn w10_and_although_only_one_peer_has_it() {
+    fn w10_a_file_comes_although_only_one_peer_has_it() {
         assert!(trips(7, |peer| Some((peer.0 == 5).then_some(true))) < 600);
     }
 
     #[test]
-    fn w10_and_although_every_third_request_is_lost() {
+    fn w10_a_file_comes_although_every_third_request_is_lost() {
         let requests = std::cell::Cell::new(0);
         let answer = |_| (requests.replace(requests.get() + 1) % 3 != 0).then_some(Some(true));
         assert!(trips(41, answer) < 2_000);

@@ -248,7 +248,7 @@ fn signing_on_request_keeps_the_shares_that_have_come() {
 }
 
 #[test]
-fn one_that_missed_the_shares_asks_for_the_certificate() {
+fn a_validator_that_missed_the_shares_asks_for_the_certificate() {
     let mut script = Script::new();
     script.executes();
     script.step(|collector, actions| collector.tick(collector.next_wake(), actions));

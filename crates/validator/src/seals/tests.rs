@@ -198,7 +198,7 @@ fn z4_a_validator_whose_cut_differs_stops_and_its_share_is_evidence() {
 }
 
 #[test]
-fn z4_so_does_one_that_makes_a_sealed_cut_again_with_other_results() {
+fn z4_a_validator_that_makes_a_sealed_cut_again_with_other_results_stops() {
     let mut script = Script::new();
     script.cut(&[0, 1, 2], seal(0));
     script.restart_all();

@@ -100,7 +100,7 @@ fn c9_a_validator_that_is_behind_its_mark_unawares_counts_in_no_poll() {
 
 /// A reader may have asked just before the handover.
 #[test]
-fn s8_nor_does_it_count_its_own_answer_until_then() {
+fn s8_a_validator_does_not_count_its_own_answer_until_it_has_rejoined() {
     for (mark, others_needed) in [(Mark::default(), 2), (lost(), 3)] {
         let mut validator = start(0, running(mark));
         handle(&mut validator, Input::ConfirmCurrent);

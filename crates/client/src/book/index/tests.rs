@@ -56,7 +56,7 @@ fn copy_of(entries: &Index) -> Copy {
 }
 
 #[test]
-fn it_answers_as_a_plain_map_through_merges_and_restarts() {
+fn the_index_answers_as_a_plain_map_through_merges_and_restarts() {
     for seed in 0..8 {
         let (folder, random) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
         let (shelf, mut index, mut map) =

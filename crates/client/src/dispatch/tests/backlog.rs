@@ -75,7 +75,7 @@ fn f16_the_time_of_a_stall_is_held_against_no_transfer() {
 }
 
 #[test]
-fn f16_nor_is_that_of_a_stall_which_ends_within_the_time_of_p6() {
+fn f16_a_stall_that_ends_within_the_time_of_p6_is_held_against_no_transfer() {
     let mut world = crowded(4, 0, 1000);
     world.offer(2, 5000);
     world.stalled_until_ms = 13_000;
@@ -121,7 +121,7 @@ fn f2_a_caller_that_waits_for_room_loses_no_transfer_to_a_lasting_overload() {
 }
 
 #[test]
-fn f2_nor_does_one_on_a_slow_network() {
+fn f2_a_caller_that_waits_for_room_loses_no_transfer_on_a_slow_network() {
     let mut world = crowded(4, 0, 50);
     for _ in 0..60_000 {
         let is_due = !world.dispatcher.is_backed_up() && world.now_ms.is_multiple_of(4);

@@ -76,7 +76,7 @@ fn f11_liars_that_serve_all_but_one_transfer_cannot_keep_it_among_themselves() {
 
 /// A refusal then causes no hedging. These liars hold the fewest, so they are the first to be asked.
 #[test]
-fn f11_nor_can_they_by_refusing_it_in_a_lasting_overload() {
+fn f11_liars_cannot_keep_a_transfer_by_refusing_it_in_a_lasting_overload() {
     for seed in 0..4 {
         let mut world = World::new(100, seed);
         world.conduct.fill(Conduct::Carries(15));

@@ -167,7 +167,7 @@ fn g5_long_intervals_that_are_kept_count_in_full_in_the_limit_on_deadlines() {
 }
 
 #[test]
-fn g5_and_in_the_room_that_blocks_must_have() {
+fn g5_long_intervals_that_are_kept_count_in_full_in_the_room_that_blocks_must_have() {
     let slow = Parameters { block_interval_ms: 2_000, ..Parameters::for_committee_of(32) };
     let mut it = council_with(32, slow.clone());
     let narrow = Change::SetParameters(Parameters { max_block_certificates: 64, ..slow.clone() });

@@ -162,7 +162,7 @@ fn g13_a_stolen_key_can_be_replaced_while_newcomers_refill() {
 }
 
 #[test]
-fn g13_and_while_others_refill_after_their_moves_whatever_liars_call_stolen() {
+fn g13_a_stolen_key_can_be_replaced_while_others_refill_whatever_liars_call_stolen() {
     let mut it = Council::of(10);
     (3..6).for_each(|member| it.start_move(member, 1, false));
     it.wait_for_moves();
@@ -204,7 +204,7 @@ fn g13_the_last_whole_member_stays_whatever_it_calls_its_validator() {
 }
 
 #[test]
-fn g13_so_it_does_if_the_others_left_one_by_one_and_it_holds_up_no_newcomers_rescue() {
+fn g13_the_last_whole_member_stays_if_the_others_left_one_by_one_and_holds_up_no_rescue() {
     let mut it = Council::of(4);
     let newcomers = Vec::from_iter(4..13);
     it.amend(&Vec::from_iter(newcomers.iter().map(|&number| it.network.admit(number)))).unwrap();

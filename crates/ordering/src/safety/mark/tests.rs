@@ -64,7 +64,7 @@ fn s10_nothing_is_signed_for_a_copy_that_is_behind_the_mark() {
 }
 
 #[test]
-fn s10_nor_for_one_on_another_chain_and_each_epoch_has_new_rules() {
+fn s10_nothing_is_signed_for_a_copy_on_another_chain_and_each_epoch_has_new_rules() {
     let (true_one, forged) = (anchor(1, 1), anchor(1, 9));
     let on = |anchor: Anchor, known_anchor| MarkEntry {
         epoch: anchor.epoch,
