@@ -20,8 +20,8 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::commands::{
-    account, audit, cancel, connect, credential, evidence, hold, hold_status, node, pass, pay,
-    payment, pkcs11, proof, read, receipt, replace_archive, signer, upgrade, wallet,
+    account, audit, cancel, connect, credential, directory, evidence, hold, hold_status, node,
+    pass, pay, payment, pkcs11, proof, read, receipt, replace_archive, signer, upgrade, wallet,
 };
 use crate::output::{Ending, Output};
 
@@ -83,6 +83,8 @@ enum Command {
     Follow(account::Follow),
     /// Run the connector: a JSON API that pays, and a verified feed of movements with webhooks.
     Connect(connect::Connect),
+    /// Sign the list of firms by which connectors find and know one another.
+    Directory(directory::Directory),
     /// Show the log of transfers, each with its receipt verified.
     Log(read::Log),
     /// Show how far each validator has come.
@@ -153,6 +155,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<Ending> {
         Command::Statement(command) => block_on(command.run(output)),
         Command::PayFile(command) => command.run(output),
         Command::Connect(command) => command.run(output),
+        Command::Directory(command) => command.run(output),
         Command::Log(command) => block_on(command.run(output)),
         Command::Status(command) => block_on(command.run(output)),
         Command::Receipt(command) => block_on(command.run(output)),

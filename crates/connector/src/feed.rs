@@ -121,6 +121,7 @@ impl Feed<'_> {
     /// Gives the database's cursor. Another copy may have filed some of the records.
     async fn file(&self, reading: &mut Reading) -> Result<Cursor, FeedError> {
         let committee = self.payer.client.network().committee();
+        let directory = self.payer.directory();
         let mut tied_at = None;
         loop {
             let (cursor, watched) = self.watchlist.cursor().await?;
@@ -169,7 +170,7 @@ impl Feed<'_> {
             let unfiled = reading.records.iter().filter(|it| it.position >= cursor.next_position);
             let entries: Vec<_> = unfiled
                 .flat_map(|it| {
-                    MovementRow::all_in(it, &committee, |wallet| {
+                    MovementRow::all_in(it, &committee, &directory, |wallet| {
                         watched.includes(wallet, it.position)
                     })
                 })

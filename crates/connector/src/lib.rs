@@ -10,6 +10,7 @@ mod bookmarks;
 mod calls;
 mod carry_over;
 mod condition;
+mod corridor;
 mod database;
 mod database_url;
 mod deliveries;
@@ -58,6 +59,7 @@ pub use balances::{LowBalances, Threshold};
 pub use bookmarks::FeedError;
 pub use calls::CallError;
 pub use carry_over::{CarryError, CarryOver};
+pub use corridor::{Directory, Exchange};
 pub use database::{Store, StoreError};
 pub use group::{Group, GroupError};
 pub use halts::Halt;
@@ -129,6 +131,7 @@ impl Connector {
             self.low_balances.as_ref().map(|it| it.watch(payer, condition).boxed()),
             self.releases_holds.then(|| expired_holds::release(payer, store).boxed()),
             self.keep.map(|it| store.prune(it, webhook.map(Webhook::name), &payer.client).boxed()),
+            payer.exchange.clone().map(|it| it.reread().boxed()),
             Some(lag::watch(&payer.client, store, condition).boxed()),
             Some(store.refile(&payer.client).boxed()),
         ];

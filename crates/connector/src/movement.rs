@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 use tidewater_client::LogRecord;
 use tidewater_protocol::{
-    Action, Committee, Currency, Leg, Outcome, Reference, Transfer, TransferId, WalletId,
+    Action, Committee, Currency, Digest, Leg, Outcome, Reference, Transfer, TransferId, WalletId,
 };
 use utoipa::ToSchema;
 
+use crate::corridor::{Bic, Code, Directory, Tags};
 use crate::payee::{customer_in, payee_of};
 use crate::payment::rfc_3339;
 
@@ -43,6 +44,26 @@ pub(crate) struct Movement {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub customer: Option<String>,
+    /// Of a credit that has come through others, such as a provider: the wallet that has sent it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, nullable = false)]
+    pub sender: Option<WalletId>,
+    /// Of a credit: the firm that has sent it, if that was in the directory when this was filed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub sender_bic: Option<Bic>,
+    /// The hash of the payment's details, if the watched wallet has signed the order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, nullable = false)]
+    pub details_hash: Option<Digest>,
+    /// The `id` of the payment that its payer says it refunds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, nullable = false)]
+    pub refund_of: Option<TransferId>,
+    /// Why it is refunded.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub reason: Option<Code>,
     /// The transfer's id, by which any validator gives its receipt.
     #[schema(value_type = String)]
     pub id: TransferId,
@@ -106,6 +127,7 @@ impl MovementRow {
     pub fn all_in(
         record: &LogRecord,
         committee: &Committee,
+        directory: &Directory,
         is_watched: impl Fn(&WalletId) -> bool,
     ) -> Vec<Self> {
         let (transfer, mut entries) = (&record.transfer, Vec::<Self>::new());
@@ -130,6 +152,11 @@ impl MovementRow {
             let party = held.flat_map(|it| [it.from, it.to]).position(|it| it == wallet);
             let place = party.unwrap_or(2 * usize::from(leg) + side as usize);
             let number = record.position.0.cast_signed() * NUMBERS_PER_POSITION + place as i64 + 1;
+            let (agreed, tags) =
+                (record.hold.as_ref().unwrap_or(transfer), Tags::of(memo.as_bytes()));
+            let (refund_of, reason) = tags.refund.unzip();
+            let sender = (matches!(side, Side::Credit) && from != WalletId::HELD)
+                .then(|| sender_of(&Vec::from_iter(transfer.legs()), leg.into()));
             let movement = Movement {
                 position: record.position.0,
                 leg,
@@ -138,10 +165,18 @@ impl MovementRow {
                 counterparty,
                 amount: rules.format_amount(amount),
                 currency,
-                reference: record.hold.as_ref().unwrap_or(transfer).reference_text(),
+                reference: agreed.reference_text(),
                 resolver_reference: record.resolver_reference().map(|_| transfer.reference_text()),
                 // What comes back to the payer is for none of its own customers.
                 customer: customer_of(transfer, leg, to).filter(|_| from != WalletId::HELD),
+                sender: sender.filter(|&it| it != from),
+                sender_bic: sender.and_then(|it| directory.owner(it)).map(|it| it.bic.clone()),
+                // Anybody can copy a hash into a memo.
+                details_hash: tags
+                    .details
+                    .filter(|_| agreed.signers().any(|it| it.wallet == wallet)),
+                refund_of,
+                reason,
                 memo,
                 id,
                 time: rfc_3339(record.date()),
@@ -155,6 +190,12 @@ impl MovementRow {
         }
         entries
     }
+}
+
+/// The wallet whose money this leg passes on: its payer, or whoever has sent to that in an earlier leg.
+pub(crate) fn sender_of(legs: &[Leg], index: usize) -> WalletId {
+    let earlier = legs[..index].iter().rev().filter(|it| it.from != WalletId::HELD);
+    earlier.fold(legs[index].from, |sender, it| if it.to == sender { it.from } else { sender })
 }
 
 /// The customer for whom this leg is meant. All of a hold's legs count, whatever is settled of them.

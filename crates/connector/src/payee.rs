@@ -24,6 +24,10 @@ impl Payee {
         Self { wallet, customer: customer_in(&String::from_utf8_lossy(memo)) }
     }
 
+    pub(crate) fn has_customer(&self) -> bool {
+        self.customer.is_some()
+    }
+
     /// The memo that takes `text` to this payee.
     pub fn memo(&self, text: String) -> String {
         match &self.customer {

@@ -14,6 +14,7 @@ use tidewater_client::{
 use tidewater_protocol::{Action, Order, Reference, Signatory, Timestamp, Transfer, WalletId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::corridor::{Circle, Exchange, Refusal, Sealed, Tags};
 use crate::keys::Keys;
 use crate::memory::Memory;
 use crate::other_books::OtherBooks;
@@ -39,6 +40,8 @@ pub struct PayerOptions {
     pub group_key: Option<Signer>,
     /// A database that keeps each final no, and may have an earlier release's answers.
     pub store: Option<Store>,
+    /// Its way to other firms.
+    pub exchange: Option<Arc<Exchange>>,
 }
 
 /// What a wallet is to do, once.
@@ -56,11 +59,30 @@ pub struct Instruction {
     pub memo: Vec<u8>,
 }
 
+/// What only the API's orders have.
+#[derive(Default)]
+pub(crate) struct Extras {
+    /// A hold's life counts from when its order is dated, so no wait shortens it.
+    pub life: Option<Duration>,
+    pub sealed: Option<Sealed>,
+}
+
+/// How an order is sent.
+struct Sending<'a> {
+    scope: &'a Scope,
+    /// The epoch for which the search was prepared. No later head is signed.
+    epoch: Option<Timestamp>,
+    /// The other firms that must accept it.
+    circle: Option<Arc<Circle>>,
+}
+
 /// An outbox, with the keys of some wallets.
 pub struct Payer {
     pub(crate) client: Client,
     pub(crate) outbox: Outbox,
     pub(crate) folder: PathBuf,
+    pub(crate) horizon: Option<Duration>,
+    pub(crate) exchange: Option<Arc<Exchange>>,
     pub(crate) wallets: BTreeMap<WalletId, Arc<Keys>>,
     /// The keys of the group wallet, which may be one of the others.
     pub(crate) group: Option<(WalletId, Arc<Keys>)>,
@@ -85,6 +107,15 @@ pub enum Failure {
     /// The books may lack an answer that the database has.
     #[error("cannot carry over the database's answers: {0}")]
     CarryOver(String),
+    /// The order cannot be made as it is.
+    #[error("{0}")]
+    Invalid(String),
+    /// Another firm has given no decision.
+    #[error("{0}")]
+    Silent(String),
+    /// A firm has said no, or a refund is too large.
+    #[error(transparent)]
+    Refused(Refusal),
     /// An epoch has begun since the database was read, perhaps after a loss. The order is begun anew.
     #[error("a new epoch has begun")]
     NewEpoch,
@@ -96,7 +127,7 @@ impl Payer {
     pub fn new(
         client: Client,
         keys: Vec<(WalletId, Signer)>,
-        PayerOptions { folder, horizon, group, group_key, store }: PayerOptions,
+        PayerOptions { folder, horizon, group, group_key, store, exchange }: PayerOptions,
     ) -> Result<Arc<Self>, SignError> {
         let mut signers = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (wallet, signer) in keys {
@@ -134,6 +165,8 @@ impl Payer {
             client,
             outbox,
             folder,
+            horizon,
+            exchange,
             wallets,
             group,
             others,
@@ -164,8 +197,17 @@ impl Payer {
         self.client.network().committee().root_timestamp()
     }
 
-    /// What an order is told whose key is used up. A conflict is a final no too, even with a payment.
-    async fn tell(&self, wallet: WalletId, order: &Order, used: &Used) -> Result<Payment, Failure> {
+    /// What an order is told. A conflict is a final no too, even with a payment.
+    async fn tell(
+        &self,
+        wallet: WalletId,
+        order: &Order,
+        answer: OutboxAnswer,
+    ) -> Result<Payment, Failure> {
+        let used = &match answer {
+            OutboxAnswer::Used(used) => used,
+            OutboxAnswer::Open(sent, result) => return Ok(Payment::open(&sent, result)),
+        };
         let payment = Payment::told(used, order);
         if used.is_final_no() || payment.status == Status::Conflict {
             Box::pin(self.keep(wallet, order.reference, used)).await?;
@@ -264,15 +306,14 @@ impl Payer {
         self: &Arc<Self>,
         instruction: Instruction,
     ) -> impl Future<Output = Payment> + use<> {
-        self.start_with(instruction, None, Instant::now()).await
+        self.start_with(instruction, Extras::default(), Instant::now()).await
     }
 
-    /// A hold's life counts from when its order is dated, so no wait shortens it. All orders of a call
-    /// have the moment at which that `began`, so they share one reading of the books.
+    /// All orders of a call have the moment at which that `began`, so they share one reading of the books.
     pub(crate) async fn start_with(
         self: &Arc<Self>,
         instruction: Instruction,
-        hold_life: Option<Duration>,
+        extras: Extras,
         began: Instant,
     ) -> impl Future<Output = Payment> + use<> {
         let mut unsigned = Vec::new();
@@ -288,7 +329,7 @@ impl Payer {
         let task = tokio::spawn(async move {
             let _open = open;
             payer
-                .carry_out(instruction, hold_life, began, unsigned)
+                .carry_out(instruction, extras, began, unsigned)
                 .await
                 .unwrap_or_else(Payment::from)
         });
@@ -304,7 +345,7 @@ impl Payer {
     async fn carry_out(
         &self,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
-        life: Option<Duration>,
+        Extras { life, sealed }: Extras,
         began: Instant,
         mut unsigned: Vec<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
@@ -321,22 +362,76 @@ impl Payer {
         if let (Action::Hold { terms }, Some(life)) = (&mut order.action, life) {
             terms.expiry = hold_life::expiry(self.client.now().await, life);
         }
-        if self.fault(&order).is_some() {
-            Box::pin(self.client.confirm_present()).await.map_err(OutboxError::from)?;
-            if let Some(why) = self.fault(&order) {
-                // The key may have been paid while such an order was valid.
-                let used = Box::pin(self.used(wallet, reference, Instant::now())).await?;
-                let Some(used) = used else { return Ok(Payment::refused(why)) };
-                return self.tell(wallet, &order, &used).await;
-            }
-        }
+        let parties = self.parties((wallet, &order.action, &order.memo), sealed);
+        let circle = parties.map(|(circle, signers)| {
+            order.signers.extend(signers);
+            circle.map(Arc::new)
+        });
         let group =
             self.group.as_ref().map(|it| Signatory { wallet: it.0, key: it.1.quickest().id() });
-        let scope = Scope { searched, group };
-        loop {
-            match self.pay(wallet, &order, &scope, epoch, std::mem::take(&mut unsigned)).await {
+        let (scope, mut note) = (Scope { searched, group }, None);
+        let answer = loop {
+            let mut sending = Sending { scope: &scope, epoch, circle: None };
+            let places = std::mem::take(&mut unsigned);
+            let attempt = match (&note, &circle) {
+                (Some(note), _) => Box::pin(self.pay(note, &sending, places)).await,
+                (None, Ok(circle)) => {
+                    sending.circle.clone_from(circle);
+                    self.attempt(&order, &sending, places).await
+                }
+                (None, Err(why)) => Err(Failure::Invalid(why.clone())),
+            };
+            match attempt {
                 Err(Failure::NewEpoch) => epoch = self.prepare(wallet).await?,
-                ending => return ending,
+                Err(Failure::Refused(refusal)) => {
+                    let (text, memo) = (order.text.clone(), refusal.to_string().into());
+                    let noting =
+                        Instruction { wallet, reference, text, action: Action::Note, memo };
+                    note = Some(self.order(noting).await);
+                }
+                // The key may have been paid while such an order was valid, or while the firm answered.
+                Err(failure @ (Failure::Invalid(_) | Failure::Silent(_))) => {
+                    let used = Box::pin(self.used(wallet, reference, Instant::now())).await?;
+                    break OutboxAnswer::Used(used.ok_or(failure)?);
+                }
+                answer => break answer?,
+            }
+        };
+        let payment = self.tell(wallet, &order, answer).await?;
+        if let (Status::Applied, Some(id), Action::Hold { .. }, Ok(Some(circle))) =
+            (payment.status, payment.id, &order.action, circle)
+        {
+            Box::pin(circle.tell_of_hold(id)).await?;
+        }
+        Ok(payment)
+    }
+
+    /// Pays the order if it is valid. A refund also takes a number, and the next if a rival wins that.
+    async fn attempt(
+        &self,
+        order: &Order,
+        sending: &Sending<'_>,
+        unsigned: Vec<OwnedSemaphorePermit>,
+    ) -> Result<OutboxAnswer, Failure> {
+        if self.fault(order).is_some() {
+            Box::pin(self.client.confirm_present()).await.map_err(OutboxError::from)?;
+            self.fault(order).map_or(Ok(()), |why| Err(Failure::Invalid(why)))?;
+        }
+        let spends = matches!(order.action, Action::Pay { .. } | Action::Hold { .. });
+        let Some((original, _)) = Tags::of(&order.memo).refund.filter(|_| spends) else {
+            return self.pay(order, sending, unsigned).await;
+        };
+        drop(unsigned);
+        let mut claim = Box::pin(self.next_refund(original, order)).await?;
+        loop {
+            let numbered = Order { claims: vec![claim], ..order.clone() };
+            let answer = Box::pin(self.pay(&numbered, sending, Vec::new())).await?;
+            let tried = claim.key;
+            if let OutboxAnswer::Open(..) = answer {
+                claim = Box::pin(self.next_refund(original, order)).await?;
+            }
+            if claim.key == tried {
+                return Ok(answer);
             }
         }
     }
@@ -362,24 +457,31 @@ impl Payer {
         validity.and_then(|()| order.unsigned()).err().map(|it| it.to_string())
     }
 
-    /// It signs no head from after the `epoch` for which the search was prepared.
+    /// The connector's own keys sign last, so no other firm ever has an order that it could submit.
     async fn pay(
         &self,
-        wallet: WalletId,
         order: &Order,
-        scope: &Scope,
-        epoch: Option<Timestamp>,
+        Sending { scope, epoch, circle }: &Sending<'_>,
         unsigned: Vec<OwnedSemaphorePermit>,
-    ) -> Result<Payment, Failure> {
-        let (signing, unsigned) = (self.signing(wallet), Mutex::new(unsigned));
-        let network = self.client.network().clone();
+    ) -> Result<OutboxAnswer, Failure> {
+        let signers = order.signers.iter().chain(&scope.group);
+        let mut signing = Vec::from_iter(signers.filter_map(|it| self.keys(it.wallet)).cloned());
+        signing.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        let (network, unsigned) = (self.client.network().clone(), Mutex::new(unsigned));
+        let (epoch, circle) = (*epoch, circle.clone());
         let sign = move |transfer: &Transfer| {
-            let places = std::mem::take(&mut *unsigned.lock().expect("nothing panics with it"));
-            let (signing, mut transfer) = (signing.clone(), transfer.clone());
+            let mut places = std::mem::take(&mut *unsigned.lock().expect("nothing panics with it"));
+            let (signing, circle, mut transfer) =
+                (signing.clone(), circle.clone(), transfer.clone());
             let is_outdated = epoch.is_some_and(|it| it != network.committee().root_timestamp());
             let signed = async move {
                 if is_outdated {
                     return Err(Failure::NewEpoch);
+                }
+                if let Some(circle) = circle {
+                    // A silent firm must not hold up the payments to others.
+                    places.clear();
+                    transfer = Box::pin(circle.gather(transfer)).await?;
                 }
                 for keys in signing {
                     transfer = keys.cosign(transfer).await?;
@@ -389,10 +491,7 @@ impl Payer {
             };
             signed.boxed()
         };
-        match self.outbox.pay(order, scope, sign).await? {
-            OutboxAnswer::Used(used) => self.tell(wallet, order, &used).await,
-            OutboxAnswer::Open(sent, result) => Ok(Payment::open(&sent, result)),
-        }
+        self.outbox.pay(order, scope, sign).await
     }
 
     async fn order(
@@ -413,9 +512,11 @@ impl Payer {
     ) -> Payment {
         let (text, action, memo) = (Vec::new(), Action::Note, memo.into());
         let order = self.order(Instruction { wallet, reference, text, action, memo }).await;
-        self.pay(wallet, &order, &Scope::default(), None, Vec::new())
-            .await
-            .unwrap_or_else(Payment::from)
+        let sending = Sending { scope: &Scope::default(), epoch: None, circle: None };
+        let noting = async {
+            self.tell(wallet, &order, self.pay(&order, &sending, Vec::new()).await?).await
+        };
+        noting.await.unwrap_or_else(Payment::from)
     }
 
     /// What has used up the key, whichever outbox has done that by this moment. It sends nothing.
@@ -468,7 +569,10 @@ impl Payer {
         let now = Instant::now();
         let outcome = async |it: &Instruction| {
             Ok(match self.outbox.find_since(&self.books(it.wallet), it.reference, now).await? {
-                Some(used) => self.tell(it.wallet, &self.order(it.clone()).await, &used).await?,
+                Some(used) => {
+                    self.tell(it.wallet, &self.order(it.clone()).await, OutboxAnswer::Used(used))
+                        .await?
+                }
                 None => Payment::unsent(),
             })
         };
@@ -481,7 +585,9 @@ impl From<Failure> for Payment {
         match failure {
             // It is the key of the very hold that was to be ended.
             Failure::Outbox(OutboxError::ReferenceInUse(id)) => Self::conflict(id, failure),
-            Failure::Outbox(OutboxError::Invalid(_)) => Self::refused(failure),
+            Failure::Outbox(OutboxError::Invalid(_)) | Failure::Invalid(_) => {
+                Self::refused(failure)
+            }
             _ => Self::pending(None, failure),
         }
     }

@@ -9,6 +9,8 @@ use tidewater_protocol::{
 };
 use utoipa::ToSchema;
 
+use crate::corridor::{Bic, Refusal};
+
 /// That of a note which cancels a key.
 pub(crate) const CANCELLED: &[u8] = b"cancelled";
 
@@ -41,10 +43,18 @@ impl Status {
 pub struct Payment {
     /// Where it stands.
     pub status: Status,
-    /// Why it is not applied. For a rejection that is a code, such as `insufficient_funds`.
+    /// Why it is not applied. For a rejection that is a code, such as `insufficient_funds`, or `AC04` from a firm.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub reason: Option<String>,
+    /// The firm that has rejected it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub refused_by: Option<Bic>,
+    /// The leg at which the ledger has rejected it, if not the first, which is 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub leg: Option<u8>,
     /// The transfer's id, by which you get its receipt.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, nullable = false)]
@@ -68,6 +78,8 @@ impl Payment {
         Self {
             status,
             reason: Some(reason.to_string()),
+            refused_by: None,
+            leg: None,
             id,
             position: None,
             time: None,
@@ -126,6 +138,9 @@ impl Payment {
             {
                 return Self::settled(receipt);
             }
+            Used::Settled(note, _) if Refusal::noted_by(note).is_some() => {
+                return Self::found(used);
+            }
             Used::Settled(..) if used.is_note() => OutboxError::Cancelled(id),
             Used::Settled(..) => OutboxError::ReferenceInUse(id),
             Used::Undone(_) => OutboxError::Undone(id),
@@ -143,20 +158,23 @@ impl Payment {
             None if used.is_note() => (Status::Cancelled, None),
             None => return Self::settled(receipt),
         };
-        Self { status, reason, has_paid: false, ..Self::settled(receipt) }
+        let refused_by = Refusal::noted_by(transfer).and_then(|it| it.by);
+        Self { status, reason, refused_by, has_paid: false, ..Self::settled(receipt) }
     }
 
     fn settled(receipt: &Receipt) -> Self {
         let entry = receipt.entry();
-        let (status, reason) = match entry.outcome {
-            Outcome::Applied => (Status::Applied, None),
-            Outcome::Rejected { reason, .. } => {
-                (Status::Rejected, serde_json::json!(reason).as_str().map(Into::into))
+        let (status, reason, leg) = match entry.outcome {
+            Outcome::Applied => (Status::Applied, None, 0),
+            Outcome::Rejected { reason, leg } => {
+                (Status::Rejected, serde_json::json!(reason).as_str().map(Into::into), leg)
             }
         };
         Self {
             status,
             reason,
+            refused_by: None,
+            leg: Some(leg).filter(|&it| it > 0),
             id: Some(entry.id),
             position: Some(entry.position.0),
             time: Some(rfc_3339(receipt.results.statement.date())),

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::redirect::Policy;
-use reqwest::{StatusCode, Url};
+use reqwest::{Response, StatusCode, Url};
 use serde::Serialize;
 use sha2::Sha256;
 use tidewater_protocol::Digest;
@@ -54,14 +54,8 @@ impl Webhook {
     /// `secret` is base64, with or without the prefix `whsec_`.
     pub fn new(url: &str, secret: &str) -> Result<Self, WebhookError> {
         let url = Url::parse(url).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
-        let secret = BASE64_STANDARD.decode(secret.trim().trim_start_matches("whsec_")).ok();
-        let secret =
-            secret.filter(|it| it.len() >= MIN_SECRET_BYTES).ok_or(WebhookError::Secret)?;
-        Ok(Self {
-            http: reqwest::Client::builder().timeout(PATIENCE).redirect(Policy::none()).build()?,
-            url: url.ok_or(WebhookError::Url)?,
-            key: Hmac::new_from_slice(&secret).expect("HMAC takes a key of any length"),
-        })
+        let key = key_of(secret).ok_or(WebhookError::Secret)?;
+        Ok(Self { http: http()?, url: url.ok_or(WebhookError::Url)?, key })
     }
 
     /// What the database calls it. A URL may hold secrets, and a new password is no new receiver.
@@ -113,7 +107,16 @@ impl Webhook {
         }
     }
 
-    pub(crate) async fn post(&self, message: &impl Serialize) -> Result<(), Failure> {
+    /// Gives the answer's body.
+    pub(crate) async fn ask(
+        &self,
+        message: &impl Serialize,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, Failure> {
+        read(self.post(message).await?, max_bytes).await
+    }
+
+    pub(crate) async fn post(&self, message: &impl Serialize) -> Result<Response, Failure> {
         let body = serde_json::to_string(message)?;
         let (id, time) = (Digest::sha256(body.as_bytes()), UNIX_EPOCH.elapsed()?.as_secs());
         let code = self.key.clone().chain_update(format!("{id}.{time}.{body}")).finalize();
@@ -125,20 +128,45 @@ impl Webhook {
                 "webhook-signature",
                 format!("v1,{}", BASE64_STANDARD.encode(code.into_bytes())),
             );
-        let (why, is_too_much) = match request.body(body).send().await.map(|it| it.status()) {
-            Ok(status) if status.is_success() => return Ok(()),
-            Ok(status) => {
+        let (why, is_too_much) = match request.body(body).send().await {
+            Ok(response) if response.status().is_success() => return Ok(response),
+            Ok(response) => {
+                let status = response.status();
                 (format!("the webhook answered {status}"), status == StatusCode::PAYLOAD_TOO_LARGE)
             }
             Err(error) if error.is_timeout() => ("the webhook did not answer in time".into(), true),
-            Err(error) => {
-                let error = error.without_url();
-                let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
-                (Vec::from_iter(causes.map(ToString::to_string)).join(": "), false)
-            }
+            Err(error) => (causes(error), false),
         };
         Err(NotTaken { why, is_too_much }.into())
     }
+}
+
+pub(crate) fn key_of(secret: &str) -> Option<Hmac<Sha256>> {
+    let secret = BASE64_STANDARD.decode(secret.trim().trim_start_matches("whsec_")).ok();
+    Hmac::new_from_slice(&secret.filter(|it| it.len() >= MIN_SECRET_BYTES)?).ok()
+}
+
+/// It follows no redirect, which could lead anywhere.
+pub(crate) fn http() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder().timeout(PATIENCE).redirect(Policy::none()).build()
+}
+
+pub(crate) async fn read(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, Failure> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await.map_err(causes)? {
+        body.extend(chunk);
+        if body.len() > max_bytes {
+            return Err(format!("the answer has over {max_bytes} bytes").into());
+        }
+    }
+    Ok(body)
+}
+
+/// A URL may hold secrets.
+pub(crate) fn causes(error: reqwest::Error) -> String {
+    let error = error.without_url();
+    let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
+    Vec::from_iter(causes.map(ToString::to_string)).join(": ")
 }
 
 pub(crate) type Failure = Box<dyn Error + Send + Sync>;

@@ -13,10 +13,10 @@ use futures_util::future::OptionFuture;
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_connector::{
-    Connector, Group, LowBalances, Payer, PayerOptions, Store, StoreError, Threshold, Watchlist,
-    Webhook, WebhookError,
+    Connector, Exchange, Group, LowBalances, Payer, PayerOptions, Store, StoreError, Threshold,
+    Watchlist, Webhook, WebhookError,
 };
-use tidewater_protocol::{HoldTerms, Position, WalletId};
+use tidewater_protocol::{HoldTerms, Position, PublicKey, WalletId};
 
 use crate::connection::{Connection, OUTBOX, trimmed};
 use crate::output::{Ending, Output};
@@ -96,6 +96,20 @@ pub struct Connect {
     #[arg(long, value_name = "URL", requires_all = ["webhook_secret", "low_balance"])]
     #[arg(value_parser = trimmed)]
     low_balance_webhook: Option<String>,
+    /// The signed list of firms, from `tidewater directory`. Each payment is proposed to those that it names.
+    #[arg(long, value_name = "FILE", requires = "directory_publisher")]
+    directory: Option<PathBuf>,
+    /// The key that must have signed it.
+    #[arg(long, value_name = "KEY", requires = "directory")]
+    directory_publisher: Option<PublicKey>,
+    /// A URL at which your bank accepts or refuses other firms' proposals.
+    #[arg(long, value_name = "URL", requires_all = ["webhook_secret", "directory"])]
+    #[arg(value_parser = trimmed)]
+    proposal_webhook: Option<String>,
+    /// The secret that salts the hashes of payments' details: at least 24 bytes, in base64. Every copy
+    /// needs the same, for as long as a key may be repeated.
+    #[arg(long, env = "TIDEWATER_DETAILS_SECRET", value_name = "SECRET", hide_env_values = true)]
+    details_secret: Option<String>,
     /// Release each hold on the wallets of --key once it has expired.
     #[arg(long, requires = "key")]
     release_expired_holds: bool,
@@ -171,6 +185,12 @@ impl Connect {
         // SQLite makes its files itself, and they hold payments.
         rustix::process::umask(0o077.into());
         let (_, client) = self.connection.open().await?;
+        let network = client.network().committee().network();
+        let bank = self.webhook_at(self.proposal_webhook.as_deref())?;
+        let exchange = self.directory.clone().zip(self.directory_publisher);
+        let exchange =
+            exchange.map(|it| Exchange::new(network, it, bank, self.details_secret.as_deref()));
+        let exchange = exchange.transpose().map_err(anyhow::Error::msg)?;
         let store = self.open_store(&client).await?;
         let Self { api_token: token, listen, release_expired_holds: releases_holds, keep, .. } =
             self;
@@ -196,6 +216,7 @@ impl Connect {
             group,
             group_key: group_key.map(|it| it.key),
             store: Some(store.clone()),
+            exchange,
         };
         let payer = Payer::new(client, keys, options)?;
         let low_balances = low_webhook.map(|it| LowBalances::new(it, self.low_balance, &payer));

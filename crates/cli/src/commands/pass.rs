@@ -13,7 +13,7 @@ use crate::output::{self, Ending, Output};
 use crate::wallet_file;
 
 /// A pass cannot be withdrawn without replacing its key, so the command makes none for longer.
-const LONGEST_LIFETIME: Duration = Duration::from_hours(366 * 24);
+pub const LONGEST_LIFETIME: Duration = Duration::from_hours(366 * 24);
 
 #[derive(Args)]
 pub struct Pass {

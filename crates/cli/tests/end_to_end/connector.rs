@@ -27,8 +27,11 @@ pub struct Connector {
 
 impl Connector {
     pub fn start(folder: &Folder, options: &str) -> Self {
-        let arguments =
-            format!("--json connect --api-token {TOKEN} --listen 127.0.0.1:0 {options}");
+        Self::start_at(folder, "127.0.0.1:0", options)
+    }
+
+    pub fn start_at(folder: &Folder, address: &str, options: &str) -> Self {
+        let arguments = format!("--json connect --api-token {TOKEN} --listen {address} {options}");
         let mut process =
             Process(folder.command(&arguments).stdout(Stdio::piped()).spawn().unwrap());
         let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next();

@@ -134,7 +134,7 @@ impl Outbox {
     }
 
     /// As [`Self::submit`], for keys that several wallets share. It leaves it to the caller to compare the
-    /// contents. Like a pipeline, it notes nothing in [`crate::sent_ids`].
+    /// contents, and to search for any further claims that the order has. Like a pipeline, it notes nothing in [`crate::sent_ids`].
     pub async fn pay<E: From<OutboxError>>(
         &self,
         order: &Order,

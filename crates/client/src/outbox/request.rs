@@ -181,7 +181,7 @@ impl<'a> Request<'a> {
         });
         let order = Order {
             deadline: deadline.not_claiming(),
-            claims: claims.collect(),
+            claims: claims.chain(self.order.claims.iter().copied()).collect(),
             ..self.order.clone()
         };
         Ok(unsigned(&order)?)

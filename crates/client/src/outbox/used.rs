@@ -64,7 +64,8 @@ impl Used {
     pub fn is_final_no(&self) -> bool {
         let Self::Settled(transfer, receipt) = self else { return true };
         receipt.entry().outcome != Outcome::Applied
-            || (self.is_note() && transfer.memo() == CANCELLED)
+            || (self.is_note()
+                && (transfer.memo() == CANCELLED || Outbox::gateway_code(transfer).is_some()))
     }
 
     /// Its transfer and its receipt, if they answer this order.

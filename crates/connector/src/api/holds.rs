@@ -15,7 +15,8 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Problem;
-use super::payments::{Key, NewPayment, answer, parse_amount};
+use super::payments::{Key, NewPayment, answer, parse_amount, parse_wallet};
+use crate::payer::Extras;
 use crate::{Payer, Payment};
 
 pub(super) fn routes() -> OpenApiRouter<Arc<Payer>> {
@@ -31,9 +32,9 @@ struct NewHold {
     payment: NewPayment,
     /// For how long it can be settled, such as "4h". At most "30d".
     expires_in: String,
-    /// The wallet that settles or releases it. By default, the one that pays.
-    #[schema(value_type = Option<String>, nullable = false)]
-    resolver: Option<WalletId>,
+    /// The address or the BIC of the wallet that settles or releases it. By default, the one that pays.
+    #[schema(nullable = false)]
+    resolver: Option<String>,
     /// The SHA-256 of a secret of 32 bytes that a settlement must show, in hexadecimal.
     #[schema(value_type = Option<String>, nullable = false)]
     lock: Option<Digest>,
@@ -60,13 +61,15 @@ async fn place_hold(
         Problem::invalid("`expires_in` must be a time such as 4h, of at most 30d")
     })?;
     let expiry = hold_life::expiry(payer.client.now().await, life);
-    let instruction = payment
+    let resolver = resolver.map(|it| parse_wallet(&payer, &it)).transpose()?;
+    let (instruction, extras) = payment
         .instruction(&payer, Key::of(&headers)?, |legs| {
             let resolver = resolver.unwrap_or(legs[0].from);
             Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() }
         })
         .await?;
-    answer(payer.start_with(instruction, Some(life), Instant::now()).await.await)
+    let extras = Extras { life: Some(life), ..extras };
+    answer(payer.start_with(instruction, extras, Instant::now()).await.await)
 }
 
 #[derive(Deserialize, ToSchema)]

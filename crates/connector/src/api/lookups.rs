@@ -85,6 +85,8 @@ impl Finder {
         is_payment.then_some(Payment {
             status: Status::Applied,
             reason: None,
+            refused_by: None,
+            leg: None,
             id,
             position,
             time,

@@ -1,6 +1,7 @@
 //! The JSON API for the bank's own systems.
 
 mod balances;
+mod corridor;
 mod feed;
 mod holds;
 mod lookups;
@@ -37,13 +38,14 @@ pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router 
         .merge(lookups::routes(feed.clone()))
         .merge(balances::routes(payer.clone()))
         .merge(holds::routes().with_state(payer.clone()))
-        .merge(payments::routes().with_state(payer))
+        .merge(corridor::routes().with_state(payer.clone()))
+        .merge(payments::routes().with_state(payer.clone()))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     let guard = from_fn_with_state(Digest::sha256(token.as_bytes()), authenticate);
     let routes = calls.layer(guard).route("/v1/openapi.json", routing::get(Json(document)));
-    monitoring::watching(routes, feed)
+    monitoring::watching(routes.merge(corridor::for_other_firms(payer)), feed)
 }
 
 /// Tokens are compared by their hashes, so timing tells nothing about them.

@@ -11,12 +11,16 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewater_api::json;
 use tidewater_client::{Answer, NotInLog, SavedHandovers};
-use tidewater_protocol::{Action, Currency, Leg, Reference, TransferId, WalletId};
+use tidewater_protocol::{
+    Action, AddressError, Currency, Leg, Reference, TransferError, TransferId, WalletId,
+};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Problem, parse_reference};
+use crate::corridor::{Bic, Code, Details, MAX_BYTES, Sealed, Tags};
+use crate::payer::Extras;
 use crate::payment::CANCELLED;
 use crate::{Instruction, Payee, Payer, Payment, Status};
 
@@ -38,16 +42,38 @@ pub(super) struct NewPayment {
     /// The wallet that pays. You may leave it out if the connector has only one.
     #[schema(value_type = Option<String>, nullable = false)]
     pub from: Option<WalletId>,
-    /// The payee's address, which may carry a customer's number.
-    #[schema(value_type = String)]
-    pub to: Payee,
+    /// The payee's address, which may carry a customer's number, or a BIC from the directory.
+    pub to: String,
     /// A decimal, such as "25.00".
     pub amount: String,
     #[schema(value_type = String)]
     pub currency: Currency,
+    /// Up to 7 further legs, such as a provider's. All apply, in order, or none.
+    #[serde(default)]
+    pub more_legs: Vec<NewLeg>,
     /// Every member can read it, and it is kept for ever.
     #[serde(default)]
     pub memo: String,
+    /// Names, accounts and the like, in up to 32 KiB. Only the firms of the payment get them.
+    #[schema(value_type = Option<BTreeMap<String, String>>, nullable = false)]
+    pub details: Option<Details>,
+    /// The `id` of a payment to you, of which this gives all or a part back to its sender.
+    #[schema(value_type = Option<String>, nullable = false)]
+    pub refund_of: Option<TransferId>,
+    /// Why it is refunded.
+    #[schema(nullable = false)]
+    pub reason: Option<Code>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NewLeg {
+    /// One of the connector's wallets or a firm of the directory, by its address or its BIC.
+    from: String,
+    to: String,
+    amount: String,
+    #[schema(value_type = String)]
+    currency: Currency,
 }
 
 impl NewPayment {
@@ -56,13 +82,62 @@ impl NewPayment {
         payer: &Payer,
         key: Key,
         action: impl FnOnce(Vec<Leg>) -> Action,
-    ) -> Result<Instruction, Problem> {
-        let Self { from, to, amount, currency, memo } = self;
+    ) -> Result<(Instruction, Extras), Problem> {
+        let Self { from, to, amount, currency, more_legs, memo, details, refund_of, reason } = self;
         let wallet = payer.wallet(from).map_err(Problem::invalid)?;
-        let amount = parse_amount(payer, currency, &amount).await?;
-        let action = action(vec![Leg { from: wallet, to: to.wallet, currency, amount }]);
-        Ok(key.instruction(wallet, action, to.memo(memo).into()))
+        if more_legs.len() >= Action::MAX_LEGS {
+            return Err(Problem::invalid(TransferError::TooManyLegs.to_string()));
+        } else if reason.is_some() && refund_of.is_none() {
+            return Err(Problem::invalid("only a payment with `refund_of` has a `reason`"));
+        }
+        let (mut legs, mut payee) = (Vec::new(), None);
+        let more = more_legs.into_iter().map(|it| (Some(it.from), it.to, it.amount, it.currency));
+        for (from, to, amount, currency) in [(None, to, amount, currency)].into_iter().chain(more) {
+            let from = from.map_or(Ok(wallet), |it| parse_wallet(payer, &it))?;
+            let (to, amount) =
+                (parse_payee(payer, &to)?, parse_amount(payer, currency, &amount).await?);
+            legs.push(Leg { from, to: to.wallet, currency, amount });
+            if to.has_customer() && payee.replace(to).is_some() {
+                return Err(Problem::invalid("only one leg can name a customer"));
+            }
+        }
+        let seal = |details| {
+            let exchange =
+                payer.exchange.as_ref().ok_or("`details` need a connector with --directory")?;
+            exchange.seal(key.reference, details)
+        };
+        let sealed =
+            details.map(check_size).transpose()?.map(seal).transpose().map_err(Problem::invalid)?;
+        let refund = refund_of.map(|it| (it, reason.unwrap_or_default()));
+        let tags = Tags { refund, details: sealed.as_ref().map(Sealed::hash) };
+        let bank = payee.iter().filter(|_| legs.len() > 1).map(|it| format!("at:{}", it.wallet));
+        let words = bank.chain(tags.words()).chain(Some(memo).filter(|it| !it.is_empty()));
+        let memo = payee.iter().fold(Vec::from_iter(words).join(" "), |text, it| it.memo(text));
+        Ok((key.instruction(wallet, action(legs), memo.into()), Extras { life: None, sealed }))
     }
+}
+
+fn parse_payee(payer: &Payer, text: &str) -> Result<Payee, Problem> {
+    let payee = match Bic::try_from(text.to_owned()) {
+        Ok(bic) => payer.directory().named(&bic).map(|it| Payee::of(it.wallet, &[])),
+        Err(why) if !text.to_ascii_lowercase().starts_with("tw1") => {
+            Err(format!("{}, and {why}", AddressError::Shape))
+        }
+        Err(_) => text.parse(),
+    };
+    payee.map_err(Problem::invalid)
+}
+
+pub(super) fn parse_wallet(payer: &Payer, text: &str) -> Result<WalletId, Problem> {
+    let named = Some(parse_payee(payer, text)?).filter(|it| !it.has_customer());
+    named
+        .map(|it| it.wallet)
+        .ok_or_else(|| Problem::invalid("only a payee has a customer's number"))
+}
+
+pub(super) fn check_size(details: Details) -> Result<Details, Problem> {
+    let fits = serde_json::to_vec(&details).is_ok_and(|it| it.len() <= MAX_BYTES / 2);
+    fits.then_some(details).ok_or_else(|| Problem::invalid("`details` may take 32 KiB as JSON"))
 }
 
 pub(super) async fn parse_amount(
@@ -130,9 +205,9 @@ async fn pay(
     headers: HeaderMap,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Payment>, Problem> {
-    let instruction =
+    let (instruction, extras) =
         body?.0.instruction(&payer, Key::of(&headers)?, |legs| Action::Pay { legs }).await?;
-    answer(payer.start(instruction).await.await)
+    answer(payer.start_with(instruction, extras, Instant::now()).await.await)
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -166,8 +241,8 @@ async fn pay_batch(
         instructions.push(instruction.await.map_err(of_item)?);
     }
     let (mut started, began) = (Vec::new(), Instant::now());
-    for instruction in instructions {
-        started.push(payer.start_with(instruction, None, began).await);
+    for (instruction, extras) in instructions {
+        started.push(payer.start_with(instruction, extras, began).await);
     }
     Ok(Json(join_all(started).await))
 }
