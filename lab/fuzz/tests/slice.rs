@@ -106,6 +106,11 @@ fn connector() {
 }
 
 #[test]
+fn proposal() {
+    fuzz("proposal", 2_000);
+}
+
+#[test]
 fn figures() {
     fuzz("figures", 2_000);
 }

@@ -1,5 +1,6 @@
 //! Three firms on a private network, each with its own key, connector and bank.
 
+use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
@@ -273,7 +274,7 @@ fn a_refusal_is_final_and_silence_is_not() {
 fn a_refusal_that_comes_after_the_payment_does_not_hide_it() {
     let corridor = Corridor::new();
     let twin = Connector::start(&corridor.folder, &corridor.options(US));
-    let (is_asked, may_answer) = (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+    let (is_asked, may_answer) = (sync_channel(1), sync_channel(1));
     let late = Bank::new(&corridor.runtime);
     late.follows(move |_| {
         is_asked.0.send(()).unwrap();

@@ -13,6 +13,7 @@ mod orders;
 mod peer;
 mod pieces;
 pub(crate) mod proofs;
+mod proposal;
 mod sheet;
 mod signatures;
 mod signer;
@@ -31,7 +32,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 18] = [
+pub const TARGETS: [Target; 19] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
@@ -45,6 +46,7 @@ pub const TARGETS: [Target; 18] = [
     Target { name: "archive", examples: archive::examples, run: archive::run },
     Target { name: "checkpoint", examples: checkpoint::examples, run: checkpoint::run },
     Target { name: "connector", examples: connector::examples, run: connector::run },
+    Target { name: "proposal", examples: proposal::examples, run: proposal::run },
     Target { name: "figures", examples: figures::examples, run: figures::run },
     Target { name: "sheet", examples: sheet::examples, run: sheet::run },
     Target { name: "signposts", examples: signposts::examples, run: signposts::run },

@@ -6,10 +6,10 @@ use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
 use tidewater_client::{FullId, SavedHandovers};
-use tidewater_connector::Payee;
+use tidewater_connector::{Directory, Payee};
 use tidewater_node::NodeConfig;
 use tidewater_protocol::{AddedParameter, Currency, Epochs, Pass, Scope, WalletId, WalletKey};
-use tidewater_testkit::START;
+use tidewater_testkit::{START, wallet_key};
 
 use super::proofs::{NETWORK, settled};
 
@@ -22,6 +22,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         key.id().to_string(),
         format!("{}:007-84", key.id()),
         Pass::sign(committee.network(), Scope::Wallet(key.id()), START, &key).to_string(),
+        super::connector::directory(committee.network(), [([127, 0, 0, 1], 7500).into(); 2]),
         "1250.50".into(),
         "cut_weight".into(),
         "confirmed_date = 2027-01-31\nsigner = { address = 'a:1' }\n[archive]\nlocation = 's3://a/b'".into(),
@@ -41,7 +42,14 @@ pub fn run(input: &[u8]) -> bool {
         .map(|it| assert_eq!(rules.parse_amount(&rules.format_amount(it)).ok(), Some(it)));
     let handovers = serde_json::from_str(text)
         .map(|it: SavedHandovers| it.add_to(&mut Epochs::new(NETWORK.committee.clone())));
+    let directory = Directory::verify(text, NETWORK.committee.network(), wallet_key(2).id());
+    // A changed one has lost its signature, so its entries are checked by themselves too.
+    let mut firms = serde_json::from_str::<serde_json::Value>(text).unwrap_or_default();
+    let firms =
+        serde_json::from_value(firms.get_mut("firms").map(|it| it.take()).unwrap_or_default());
     amount.is_ok()
+        | directory.is_ok()
+        | firms.is_ok_and(|it| Directory::new(it, std::time::UNIX_EPOCH).is_ok())
         | handovers.is_ok()
         | reads_back::<FullId>(text)
         | reads_back::<WalletId>(text)
