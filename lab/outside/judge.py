@@ -591,7 +591,7 @@ class Judge:
                 yield f"{event['node']} gave a receipt that only a retired committee has signed"
 
     def saved_proofs_stay_valid(self):
-        """A true receipt or "expired" still passes step 8 of docs/spec/formats.md after its epoch."""
+        """A true receipt or "expired" passes step 8 of docs/spec/formats.md after its epoch."""
         proofs = [(it["epoch"], entry["id"], it["timestamp"]) for _, entry, it in self.receipts[0]]
         for event in self.honest("lookup"):
             if event["body"]["status"] == "expired":

@@ -153,7 +153,7 @@ impl MovementRow {
             let place = party.unwrap_or(2 * usize::from(leg) + side as usize);
             let number = record.position.0.cast_signed() * NUMBERS_PER_POSITION + place as i64 + 1;
             let (agreed, tags) =
-                (record.hold.as_ref().unwrap_or(transfer), Tags::of(memo.as_bytes()));
+                (record.hold.as_ref().unwrap_or(transfer), Tags::of(transfer.memo()));
             let (refund_of, reason) = tags.refund.unzip();
             let sender = (matches!(side, Side::Credit) && from != WalletId::HELD)
                 .then(|| sender_of(&Vec::from_iter(transfer.legs()), leg.into()));

@@ -37,7 +37,7 @@ pub(crate) struct Tags {
 
 impl Tags {
     pub fn of(memo: &[u8]) -> Self {
-        let words = str::from_utf8(memo).unwrap_or_default().split(' ');
+        let words = memo.split(|&it| it == b' ').filter_map(|it| str::from_utf8(it).ok());
         let refund = |word: &str| {
             let (id, code) = word.strip_prefix("refund:")?.split_once(':')?;
             Some((id.parse().ok()?, code.to_owned().try_into().ok()?))
