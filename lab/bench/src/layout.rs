@@ -208,6 +208,11 @@ impl Layout {
         self.folder.join(format!("{name}-{}", instance.validator))
     }
 
+    /// If this folder exists, validators and clients note in it when they pass each phase.
+    pub fn moments_folder(&self) -> PathBuf {
+        self.folder.join("moments")
+    }
+
     /// The folder with the log of the relay process that serves validators from `first` on.
     pub(crate) fn relay_home(&self, first: u16) -> PathBuf {
         self.folder.join(format!("relay-{first}"))

@@ -29,6 +29,9 @@ pub struct Prepare {
     /// The faults that `load` will inject, so that their victims get the hooks for it
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// Have validators and clients note when they pass each phase, for scripts/phases
+    #[arg(long)]
+    moments: bool,
 }
 
 impl Prepare {
@@ -56,6 +59,9 @@ impl Prepare {
             may_lose_power: false,
             extras: Vec::new(),
         };
+        if self.moments {
+            fs::create_dir_all(layout.moments_folder())?;
+        }
         tidewater_bench::prepare(&layout, self.network.parameters(cores), self.part.shard)
     }
 }

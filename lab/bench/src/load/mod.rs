@@ -145,6 +145,9 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
     ensure!(ended == offered, "the SDK took {offered} transfers and reported on {ended}");
     let (clients, generator_lag, by_client) = (endings.counters, endings.lag, endings.by_client);
     let run = Run { start_us, workload, usage: watch.finish(), clients, generator_lag, by_client };
+    if layout.moments_folder().exists() {
+        note_moments(layout, shard, &run, &endings.submissions)?;
+    }
     save(layout, &run, &endings.submissions).context("cannot save the record")
 }
 
@@ -170,6 +173,27 @@ fn save(layout: &Layout, run: &Run, submissions: &[Vec<Submission>]) -> Result<(
     borsh::to_writer(&mut file, submissions)?;
     file.flush()?;
     files::write_json(&layout.folder.join(RUN_FILE), run)
+}
+
+/// The start of the run, and then a sample of the receipts: when, since when, where, and to whom.
+fn note_moments(
+    layout: &Layout,
+    shard: Shard,
+    run: &Run,
+    submissions: &[Vec<Submission>],
+) -> Result<()> {
+    const ONE_IN: usize = 97;
+    let mut file = BufWriter::new(File::create(
+        layout.moments_folder().join(format!("clients-{}", shard.index)),
+    )?);
+    writeln!(file, "{} start", run.start_us)?;
+    for sent in submissions.iter().flatten().step_by(ONE_IN) {
+        if let Some(position) = sent.position() {
+            let Submission { ended_at, sent_at, home, .. } = sent;
+            writeln!(file, "{} receipt {} {} {home}", ended_at.0, position.0, sent_at.0)?;
+        }
+    }
+    Ok(file.flush()?)
 }
 
 /// What [`load`] left on this host, if it ran here.

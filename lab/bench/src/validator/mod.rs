@@ -6,8 +6,10 @@
 
 mod embargo;
 mod lying;
+mod moments;
 mod schedule;
 
+use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use tidewater_adversary::{Adversary, ClientLies, Kit, Plot};
 use tidewater_lab_disk::{Controls, FaultyDisk};
-use tidewater_node::{Hooks, NodeConfig};
+use tidewater_node::{Hooks, NodeConfig, WrapMachine};
 use tidewater_protocol::{Committee, ValidatorIndex, ValidatorKey};
 use tidewater_scenario::FaultKind;
 use tidewater_signer::Keys;
@@ -26,6 +28,7 @@ use tidewater_signer::Keys;
 pub use self::embargo::Embargo;
 use self::embargo::Obedient;
 use self::lying::LyingBackend;
+use self::moments::Noting;
 use self::schedule::Schedule;
 use crate::aged::Aged;
 use crate::strike::{Effects, POLL_INTERVAL};
@@ -37,6 +40,10 @@ const HELD_WRITES_INTERVAL: Duration = Duration::from_secs(1);
 pub fn run(layout: Layout, instance: Instance) -> Result<()> {
     let config_file = layout.config_file(instance);
     if !layout.hooked.contains(&instance.validator) && layout.aged_accounts == 0 {
+        if layout.moments_folder().exists() {
+            let hooks = noting_moments(Hooks::default(), &layout, instance)?;
+            return Ok(tidewater_node::run(&NodeConfig::read(&config_file)?, hooks)?);
+        }
         let program = std::env::current_exe()?.with_file_name("tidewater");
         let error = Command::new(&program).arg("node").arg("--config").arg(config_file).exec();
         return Err(error).context(format!("cannot run {}; is it built?", program.display()));
@@ -47,7 +54,7 @@ pub fn run(layout: Layout, instance: Instance) -> Result<()> {
         _ = std::fs::remove_file(layout.held_writes_file(instance));
         switches.disk.hold_unsynced_writes();
     }
-    let hooks = switches.hooks(&layout, instance);
+    let hooks = noting_moments(switches.hooks(&layout, instance), &layout, instance)?;
     let mut follower = Follower {
         layout,
         instance,
@@ -65,6 +72,20 @@ pub fn run(layout: Layout, instance: Instance) -> Result<()> {
         }
     })?;
     Ok(tidewater_node::run(&NodeConfig::read(&config_file)?, hooks)?)
+}
+
+/// Adds the notes of [`moments`], if the run wants them.
+fn noting_moments(hooks: Hooks, layout: &Layout, instance: Instance) -> Result<Hooks> {
+    if !layout.moments_folder().exists() {
+        return Ok(hooks);
+    }
+    let path = layout.moments_folder().join(format!("validator-{}", instance.validator));
+    let (file, mut inner) = (File::options().create(true).append(true).open(path)?, hooks.machine);
+    let machine: WrapMachine = Box::new(move |honest, committee, me| {
+        let file = file.try_clone().expect("a process has files to spare");
+        Box::new(Noting::new(inner(honest, committee, me), me, file))
+    });
+    Ok(Hooks { machine, ..hooks })
 }
 
 /// All that a strike can turn on inside the process.
