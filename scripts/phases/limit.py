@@ -20,7 +20,9 @@ class Network:
         file = tomllib.loads(path.read_text())
         shares = [count * size / sum(file["validators"]) for count in file["validators"]]
         counts = [int(share) for share in shares]
-        for region in sorted(range(len(shares)), key=lambda it: -(shares[it] % 1))[: size - sum(counts)]:
+        for region in sorted(range(len(shares)), key=lambda it: -(shares[it] % 1))[
+            : size - sum(counts)
+        ]:
             counts[region] += 1
         region_of = [region for region, count in enumerate(counts) for _ in range(count)]
         live = [one for one in range(size) if one not in down]
@@ -33,7 +35,11 @@ class Network:
 
     def trip(self, one: int, other: int) -> float:
         """One way, in milliseconds."""
-        return 0 if one == other else self.round_trip_ms[self.region_of[one]][self.region_of[other]] / 2
+        return (
+            0
+            if one == other
+            else self.round_trip_ms[self.region_of[one]][self.region_of[other]] / 2
+        )
 
     def gather(self, sent: dict[int, float], to: int) -> float:
         """When a validator has a quorum of the messages that all sent at those times."""
@@ -52,7 +58,7 @@ class Network:
         return sorted(self.gather(self.spread(author), author) for author in self.live)
 
     def five_trips(self) -> list[float]:
-        """For each author: push, statement, proposal, vote and commit vote, with the best leader."""
+        """For each author: push, statement, proposal and two votes, with the best leader."""
 
         def led_by(leader: int) -> list[float]:
             committed = self.exchange(self.exchange(self.spread(leader)))

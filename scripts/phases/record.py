@@ -3,6 +3,7 @@
 import json
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
@@ -40,7 +41,9 @@ class Receipt:
 
 def quantile(values: list[float], share: float) -> float:
     """The value that this share of all do not exceed."""
-    return sorted(values)[min(int(share * len(values)), len(values) - 1)] if values else float("nan")
+    return (
+        sorted(values)[min(int(share * len(values)), len(values) - 1)] if values else float("nan")
+    )
 
 
 def host_of(path: Path) -> int:
@@ -64,7 +67,9 @@ class Record:
         self._find_offsets(network)
         self._read_validators(folder)
         self.receipts = [
-            Receipt(int(home), self._ms(host_of(path), sent), self._ms(host_of(path), at), int(position))
+            Receipt(
+                int(home), self._ms(host_of(path), sent), self._ms(host_of(path), at), int(position)
+            )
             for path in folder.glob("clients-*")
             for at, _, position, sent, home in map(str.split, path.read_text().splitlines()[1:])
         ]
@@ -81,8 +86,18 @@ class Record:
         for path in folder.glob("validator-*"):
             # A validator that was killed may have left half a line.
             for words in map(str.split, path.read_text().split("\n")[:-1]):
-                if len(words) > 2 and len(words[0]) == len(str(self.start_us)) and words[2].isdigit():
-                    self._read_line(host_of(path), self._ms(host_of(path), words[0]), words[1], int(words[2]), words[3:])
+                if (
+                    len(words) > 2
+                    and len(words[0]) == len(str(self.start_us))
+                    and words[2].isdigit()
+                ):
+                    self._read_line(
+                        host_of(path),
+                        self._ms(host_of(path), words[0]),
+                        words[1],
+                        int(words[2]),
+                        words[3:],
+                    )
 
     def _read_line(self, host: int, at: float, phase: str, key: int, rest: list[str]) -> None:
         if phase == "proposed" and (key not in self.blocks or self.blocks[key].proposed < at):
@@ -113,10 +128,12 @@ class Record:
 
     def rates(self, host: int, from_s: float, to_s: float) -> dict[str, float]:
         """How much each counter of a host grew in a second of that time."""
-        inside = [it for it in self.samples[host] if from_s <= it["time"] - self.start_us / 1e6 <= to_s]
+        inside = [
+            it for it in self.samples[host] if from_s <= it["time"] - self.start_us / 1e6 <= to_s
+        ]
         rates: dict[str, float] = defaultdict(float)
         for name in {name for sample in inside for name in sample}:
             seen = [sample for sample in inside if name in sample]
-            growth = sum(max(0, new[name] - old[name]) for old, new in zip(seen, seen[1:]))
+            growth = sum(max(0, new[name] - old[name]) for old, new in pairwise(seen))
             rates[name] = growth / (seen[-1]["time"] - seen[0]["time"] or 1)
         return rates

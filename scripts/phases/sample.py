@@ -25,7 +25,10 @@ DISK_COLUMNS = {"read_bytes": (5, 512), "written_bytes": (9, 512), "busy_s": (12
 def kernel() -> Readings:
     """The cores' time, the disks, and what TCP had to send again."""
     ticks = Path("/proc/stat").read_text().split()[1:]
-    yield from ((f"cpu/{name}", int(count) * TICK_S) for name, count in zip(CPU_COLUMNS, ticks))
+    yield from (
+        (f"cpu/{name}", int(count) * TICK_S)
+        for name, count in zip(CPU_COLUMNS, ticks, strict=False)
+    )
     for row in map(str.split, Path("/proc/diskstats").read_text().splitlines()):
         if Path("/sys/block", row[2], "device").exists():
             for name, (column, unit) in DISK_COLUMNS.items():
@@ -49,8 +52,13 @@ def processes() -> Readings:
 
 def metrics(port: int) -> Readings:
     """The validator's metrics without their buckets, summed over peers. None while it is down."""
-    with suppress(OSError), urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=0.8) as page:
-        for name, labels, value in re.findall(r"^tidewater_(\w+)(\S*) (\S+)$", page.read().decode(), re.M):
+    with (
+        suppress(OSError),
+        urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=0.8) as page,
+    ):
+        for name, labels, value in re.findall(
+            r"^tidewater_(\w+)(\S*) (\S+)$", page.read().decode(), re.M
+        ):
             if not name.endswith("_bucket"):
                 kept = [it for key, it in re.findall(r'(\w+)="(.*?)"', labels) if key != "peer"]
                 yield "/".join([name, *kept]), float(value)
@@ -61,7 +69,12 @@ def main() -> None:
     while True:
         time.sleep(1 - time.time() % 1)
         sums: Counter[str] = Counter()
-        for name, value in [("time", time.time()), *kernel(), *processes(), *metrics(int(sys.argv[1]))]:
+        for name, value in [
+            ("time", time.time()),
+            *kernel(),
+            *processes(),
+            *metrics(int(sys.argv[1])),
+        ]:
             sums.update({name: value})
         print(json.dumps({name: round(it, 3) for name, it in sums.items() if it}), flush=True)
 

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cache
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from pathlib import Path
 from statistics import mean, median
 
@@ -21,13 +21,17 @@ SHARES: dict[str, Callable[[Rates], float]] = {
     "the validator, computing": lambda it: it["process/validator"] - sending(it),
     "the validator's links": lambda it: sending(it),
     "the bank's client": lambda it: it["process/load"],
-    "other programs and the kernel": lambda it: busy(it) - it["process/validator"] - it["process/load"],
+    "other programs and the kernel": lambda it: (
+        busy(it) - it["process/validator"] - it["process/load"]
+    ),
     "stolen by other machines": lambda it: it["cpu/steal"],
     "idle, waiting for the disk": lambda it: it["cpu/iowait"],
     "idle, waiting for peers": lambda it: it["cpu/idle"],
     "the validator's threads that wait for a core": lambda it: total(it, "thread_starved_seconds"),
     "share of the time that the disk is busy": lambda it: it["disk/busy_s"],
-    "GB a second read and written": lambda it: (it["disk/read_bytes"] + it["disk/written_bytes"]) / 1e9,
+    "GB a second read and written": lambda it: (
+        (it["disk/read_bytes"] + it["disk/written_bytes"]) / 1e9
+    ),
 }
 
 
@@ -67,7 +71,7 @@ def typical(rows: list[list[float]]) -> str:
 
 @dataclass
 class Phase:
-    """One phase of one batch. Each validator could have finished it at `possible`, given the last."""
+    """One phase of one batch. After the phase before, it could have ended at `possible`."""
 
     name: str
     finished: Times
@@ -81,7 +85,7 @@ class Tables:
     def __init__(self, record: Record, network: Network, from_s: float, to_s: float) -> None:
         """Counts what was sent or sealed between these times."""
         self.record, self.network = record, network
-        self.is_inside = lambda ms: from_s * 1000 <= ms < to_s * 1000
+        self.is_inside: Callable[[float], bool] = lambda ms: from_s * 1000 <= ms < to_s * 1000
         self.rates = {host: record.rates(host, from_s, to_s) for host in network.live}
         self.lasts: dict[str, Counter[int]] = defaultdict(Counter)
         self.after_proposal = cache(self._after_proposal)
@@ -100,10 +104,17 @@ class Tables:
         certified = self.network.exchange(arrived)
         committed = self.network.exchange(certified)
         return [
-            Phase("proposal arrived", at["proposal"], {one: block.proposed + it for one, it in arrived.items()}, arrived),
+            Phase(
+                "proposal arrived",
+                at["proposal"],
+                {one: block.proposed + it for one, it in arrived.items()},
+                arrived,
+            ),
             Phase("voted", at["voted"], at["proposal"], arrived),
             Phase("executed", at["executed"] | at["tried"], at["voted"], arrived),
-            Phase("sent the commit vote", at["commit-voted"], self._exchange(at["voted"]), certified),
+            Phase(
+                "sent the commit vote", at["commit-voted"], self._exchange(at["voted"]), certified
+            ),
             Phase("committed", at["committed"], self._exchange(at["commit-voted"]), committed),
             Phase("had the results' signatures", at["results"], at["committed"], committed),
         ]
@@ -112,19 +123,25 @@ class Tables:
         network, block = self.network, self.record.blocks[height]
         at = {it: self._at(it, name) for it in ["pushed", "checked", "synced", "vouched", "heard"]}
         wire, back = network.spread(author), network.spread(block.leader)
-        yield Phase("push arrived", at["pushed"], {one: sealed + it for one, it in wire.items()}, wire)
+        yield Phase(
+            "push arrived", at["pushed"], {one: sealed + it for one, it in wire.items()}, wire
+        )
         yield Phase("checked", at["checked"], at["pushed"], wire)
         yield Phase("synced", at["synced"], at["checked"], wire)
         yield Phase("sent the statement", at["vouched"], at["synced"], wire)
         sent = {one: it + back[one] for one, it in at["vouched"].items()}
-        yield Phase("the leader had it", at["heard"], sent, {one: wire[one] + back[one] for one in wire})
+        yield Phase(
+            "the leader had it", at["heard"], sent, {one: wire[one] + back[one] for one in wire}
+        )
         least = network.gather(wire, block.leader)
         heard = sorted(at["heard"].values())[network.quorum - 2 :][:1]
         certified = {block.leader: min([block.proposed, *heard])}
         yield Phase("certificate", certified, {}, {block.leader: least})
         yield Phase("proposed", {block.leader: block.proposed}, certified, {block.leader: least})
         for it in self.after_proposal(height):
-            yield Phase(it.name, it.finished, it.possible, {one: least + ms for one, ms in it.limit.items()})
+            yield Phase(
+                it.name, it.finished, it.possible, {one: least + ms for one, ms in it.limit.items()}
+            )
 
     def phases(self) -> None:
         """Each phase of the followed batches, in milliseconds since the seal."""
@@ -135,7 +152,11 @@ class Tables:
                     continue
                 for phase in self._phases(batch.name, batch.author, batch.sealed, height):
                     finished, limit, own = columns[phase.name]
-                    late = {one: it - phase.possible[one] for one, it in phase.finished.items() if one in phase.possible}
+                    late = {
+                        one: it - phase.possible[one]
+                        for one, it in phase.finished.items()
+                        if one in phase.possible
+                    }
                     if phase.finished:
                         finished.append(marks(it - batch.sealed for it in phase.finished.values()))
                         limit.append(marks(phase.limit.values()))
@@ -143,13 +164,23 @@ class Tables:
                         own.append(marks(late.values()))
                         self.lasts[phase.name][max(late, key=late.__getitem__)] += 1
         show(
-            ["ms since the seal", "half / 90% / last", "the limit", "its own delay: half / 90% / last", "that last, at p99", "most often that last"],
+            [
+                "ms since the seal",
+                "half / 90% / last",
+                "the limit",
+                "its own delay: half / 90% / last",
+                "that last, at p99",
+                "most often that last",
+            ],
             (
                 [
                     name,
                     *map(typical, [finished, limit, own]),
                     f"{quantile([it[-1] for it in own], 0.99):.0f}" if own else "",
-                    ", ".join(f"{one} ({count / len(own):.0%})" for one, count in self.lasts[name].most_common(3)),
+                    ", ".join(
+                        f"{one} ({count / len(own):.0%})"
+                        for one, count in self.lasts[name].most_common(3)
+                    ),
                 ]
                 for name, (finished, limit, own) in columns.items()
             ),
@@ -158,13 +189,22 @@ class Tables:
     def requests(self) -> None:
         """The steps of the sampled transfers, and the limits."""
         record, network = self.record, self.network
-        firsts = sorted((first, height) for height, (first, count) in record.entries.items() if count)
+        firsts = sorted(
+            (first, height) for height, (first, count) in record.entries.items() if count
+        )
         ways = []
         for receipt in record.receipts:
             first, height = firsts[bisect_right(firsts, (receipt.position, 1 << 64)) - 1]
             block, region = record.blocks.get(height), network.region_of[receipt.home]
-            near = [receipt.home] if receipt.home in self.rates else [one for one in network.live if network.region_of[one] == region]
-            ends = [[at for one, at in self._at(it, height).items() if one in near] for it in ["committed", "results"]]
+            near = (
+                [receipt.home]
+                if receipt.home in self.rates
+                else [one for one in network.live if network.region_of[one] == region]
+            )
+            ends = [
+                [at for one, at in self._at(it, height).items() if one in near]
+                for it in ["committed", "results"]
+            ]
             if block and block.batches and all(ends) and self.is_inside(receipt.sent):
                 # Repeats get no position, so the batch is exact only in a block without them.
                 counts = list(accumulate(batch.transfers for batch in block.batches))
@@ -172,19 +212,45 @@ class Tables:
                 sealed = block.batches[bisect_right(counts, place)].sealed
                 committed, results = (min(median(it), receipt.received) for it in ends)
                 way = [receipt.sent, sealed, block.proposed, committed, results, receipt.received]
-                ways.append([way[-1] - way[0], *(end - start for start, end in zip(way, way[1:]))])
+                ways.append([way[-1] - way[0], *(end - start for start, end in pairwise(way))])
         ways.sort()
-        parts = {"typical": ways[len(ways) * 45 // 100 : len(ways) * 55 // 100], "slowest 1%": ways[len(ways) * 99 // 100 :]}
+        parts = {
+            "typical": ways[len(ways) * 45 // 100 : len(ways) * 55 // 100],
+            "slowest 1%": ways[len(ways) * 99 // 100 :],
+        }
         show(
-            ["mean ms", "in all", "to the seal", "to the proposal", "to the commit", "to the results", "to the receipt"],
-            ([name, *(f"{mean(column):.0f}" for column in zip(*part, strict=True))] for name, part in parts.items()),
+            [
+                "mean ms",
+                "in all",
+                "to the seal",
+                "to the proposal",
+                "to the commit",
+                "to the results",
+                "to the receipt",
+            ],
+            (
+                [name, *(f"{mean(column):.0f}" for column in zip(*part, strict=True))]
+                for name, part in parts.items()
+            ),
         )
-        waits = {"measured, if acked": [way[0] for way in ways], "five trips": network.five_trips(), "one round trip to a quorum": network.one_round_trip()}
-        show(["ms", "p50", "p99"], ([name, *(f"{quantile(it, share):.0f}" for share in (0.5, 0.99))] for name, it in waits.items()))
+        waits = {
+            "measured, if acked": [way[0] for way in ways],
+            "five trips": network.five_trips(),
+            "one round trip to a quorum": network.one_round_trip(),
+        }
+        show(
+            ["ms", "p50", "p99"],
+            (
+                [name, *(f"{quantile(it, share):.0f}" for share in (0.5, 0.99))]
+                for name, it in waits.items()
+            ),
+        )
 
     def hosts(self) -> None:
         """What the cores did, on all hosts and on those that were most often last."""
-        lasts: Counter[int] = sum((it for name, it in self.lasts.items() if name != "proposed"), Counter())
+        lasts: Counter[int] = sum(
+            (it for name, it in self.lasts.items() if name != "proposed"), Counter()
+        )
         worst = [one for one, _ in lasts.most_common(5)]
         show(
             ["cores", "mean", "half / 90% / most", *(f"host {one}" for one in worst)],
@@ -208,7 +274,9 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, nargs=2, required=True, metavar=("FROM", "TO"))
     parser.add_argument("--down", type=int, nargs="*", default=[], help="validators to leave out")
     options = parser.parse_args()
-    network = Network.read(options.wan, len(list(options.folder.glob("validator-*"))), set(options.down))
+    network = Network.read(
+        options.wan, len(list(options.folder.glob("validator-*"))), set(options.down)
+    )
     tables = Tables(Record(options.folder, network), network, *options.seconds)
     tables.requests()
     tables.phases()
