@@ -88,6 +88,7 @@ impl<C: Clone> Admission<C> {
                 reserve_bytes: 0,
                 retry_after: RETRY_WHEN_BEHIND,
                 horizon: Duration::ZERO,
+                needed_at: Uptime(0),
             },
             refusal: Refusal::behind(RETRY_WHEN_BEHIND),
             shares: Shares::default(),
@@ -393,12 +394,16 @@ impl<C: Clone> Admission<C> {
         }
     }
 
-    /// Signatures cost several times more one by one than in bulk, so under load they may gather.
+    /// Signatures cost several times more one by one than in bulk, so they gather for three quarters
+    /// of the time until the next batch. A large check then has long to end, and only small ones are close.
     fn call_worker(&mut self, now: Uptime) {
         if self.queue.needs_worker() {
-            let gap = if self.is_room_scarce(now) { GATHERING_WHEN_BUSY } else { GATHERING };
-            let delay = (self.checked_at + gap).since(now) * u32::from(self.queue.is_short());
-            self.actions.push(Action::CallWorker(delay));
+            let delay = if self.is_room_scarce(now) {
+                (self.checked_at + GATHERING_WHEN_BUSY).since(now)
+            } else {
+                (self.checked_at + GATHERING).since(now).max(self.room.needed_at.since(now) * 3 / 4)
+            };
+            self.actions.push(Action::CallWorker(delay * u32::from(self.queue.is_short())));
         }
     }
 

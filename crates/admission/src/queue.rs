@@ -99,7 +99,10 @@ impl<C: Clone> Queue<C> {
             let size_bytes: usize =
                 part.iter().map(|(_, transfer)| Room::bytes_for(transfer)).sum();
             self.used_bytes += size_bytes;
+            let was_short = self.is_short();
             self.waiting_weight += weight(part);
+            // The worker that was called may be long in coming, and so many gain little by waiting.
+            self.is_worker_called &= self.is_short() || !was_short;
             let origin = Origin {
                 client,
                 connection: connection.clone(),

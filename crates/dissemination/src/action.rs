@@ -67,6 +67,8 @@ pub struct Room {
     /// How long a transfer takes to be executed while there is no room to spare. It is zero while
     /// none is under way: an idle validator that refused short deadlines would stop all receipts.
     pub horizon: Duration,
+    /// When the next batch is due. A transfer that is passed on sooner only waits for that.
+    pub needed_at: Uptime,
 }
 
 impl Room {

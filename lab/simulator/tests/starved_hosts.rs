@@ -68,10 +68,18 @@ fn each_seed_starves_three_other_hosts_and_none_of_the_third() {
 
 #[test]
 fn only_starved_scenarios_pay_for_chunks() {
-    let usual = four_hosts(40_000.0, 6.0, "");
-    let more_cores = sound(&usual.clone().starved()).cores() - sound(&usual).cores();
-    // 1.1 µs for each of 40,000 transfers a second.
-    assert!((0.03..0.06).contains(&more_cores), "{more_cores}");
+    let more_cores = |seed| {
+        let mut usual = four_hosts(40_000.0, 6.0, "");
+        usual.seed = seed;
+        let [usual, starved] = [sound(&usual), sound(&usual.starved())];
+        assert_eq!(usual.cores_of("chunker"), 0.0);
+        // 1.1 µs for each of 40,000 transfers a second.
+        assert!((0.042..0.046).contains(&starved.cores_of("chunker")), "seed {seed}");
+        starved.cores() - usual.cores()
+    };
+    // Two runs differ by up to two blocks a second, which cost 0.025 cores. So this needs a mean.
+    let mean = (1..=4).map(more_cores).sum::<f64>() / 4.0;
+    assert!((0.03..0.06).contains(&mean), "{mean}");
 }
 
 #[test]

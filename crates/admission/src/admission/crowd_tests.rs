@@ -15,7 +15,10 @@ fn light_share(clients: u64) -> f64 {
         let heavy = (0..20).map(|index| clients + (round * 20 + index) % clients);
         for client in heavy.chain([round % clients]) {
             let (free_bytes, reserve_bytes) = ((15 - queued) * size_bytes, 15 * size_bytes as u64);
-            admission.on_room(Room { free_bytes, reserve_bytes, retry_after, horizon }, None);
+            admission.on_room(
+                Room { free_bytes, reserve_bytes, retry_after, horizon, needed_at: Uptime(0) },
+                None,
+            );
             admission.submit(
                 START.into(),
                 ClientId(client),

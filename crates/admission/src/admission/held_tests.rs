@@ -21,7 +21,10 @@ impl Door {
     fn new(limits: Limits) -> Self {
         let mut admission = Admission::new(limits);
         let (retry_after, horizon) = Default::default();
-        admission.on_room(Room { free_bytes: 1, reserve_bytes: 0, retry_after, horizon }, None);
+        admission.on_room(
+            Room { free_bytes: 1, reserve_bytes: 0, retry_after, horizon, needed_at: Uptime(0) },
+            None,
+        );
         Self { admission, network: TestNetwork::new(1), serial: 0 }
     }
 

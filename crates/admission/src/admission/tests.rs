@@ -6,7 +6,13 @@ use super::*;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 fn room(free_bytes: i64, reserve_bytes: u64) -> Room {
-    Room { free_bytes, reserve_bytes, retry_after: RETRY_AFTER, horizon: 8 * RETRY_AFTER }
+    Room {
+        free_bytes,
+        reserve_bytes,
+        retry_after: RETRY_AFTER,
+        horizon: 8 * RETRY_AFTER,
+        needed_at: Uptime(0),
+    }
 }
 
 fn with_room(limits: Limits) -> Admission<()> {
@@ -189,4 +195,27 @@ fn clients_are_checked_together_but_for_a_while_after_a_forgery() {
     admission.on_checked(START_UPTIME, checked);
     let times = [START_UPTIME, START_UPTIME + KEPT_APART_FOR];
     assert_eq!(times.map(|now| check_at(&mut admission, now).group_sizes().count()), [2, 1]);
+}
+
+#[test]
+fn d1_a_few_transfers_gather_until_their_batch_is_near_and_many_do_not() {
+    let (mut admission, transfer) =
+        (with_room(Limits::default()), TestNetwork::new(1).transfer(0, 1, 5));
+    let ms = Duration::from_millis;
+    admission.on_room(Room { needed_at: START_UPTIME + ms(80), ..room(1 << 20, 0) }, None);
+    let delays = |admission: &mut Admission<()>, at_ms, count| {
+        let transfers = vec![(transfer.id(), transfer.clone()); count];
+        admission.submit((START + ms(at_ms)).into(), ClientId(1), (), transfers);
+        let delay = |action| if let Action::CallWorker(it) = action { Some(it) } else { None };
+        Vec::from_iter(admission.actions.drain(..).filter_map(delay))
+    };
+    assert_eq!(delays(&mut admission, 0, 1), [ms(60)]);
+    assert_eq!(delays(&mut admission, 1, 1), []);
+    assert_eq!(delays(&mut admission, 2, 400), [ms(0)]);
+    assert_eq!(delays(&mut admission, 2, 1), [], "one call is enough");
+    assert_eq!(admission.next_check((START + ms(3)).into()).group_sizes().sum::<usize>(), 403);
+
+    assert_eq!(delays(&mut admission, 60, 1), [ms(15)]);
+    admission.next_check((START + ms(75)).into());
+    assert_eq!(delays(&mut admission, 90, 1), [ms(0)], "the batch is due");
 }

@@ -66,6 +66,8 @@ pub(crate) struct Author {
     rate: RateCap<Timestamp>,
     started_at: Timestamp,
     sealed_at: Timestamp,
+    /// The beat after our last batch.
+    next_beat_at: Uptime,
 }
 
 impl Author {
@@ -87,6 +89,7 @@ impl Author {
             rate: RateCap::for_sealing(now.ledger, limits),
             started_at: now.ledger,
             sealed_at: Timestamp(0),
+            next_beat_at: Uptime(0),
         }
     }
 
@@ -132,12 +135,15 @@ impl Author {
             (own_bytes + self.hand_off.helped_bytes()).min(limits.config.queue_bytes)
         };
         let taken_bytes = self.clients_bytes() + self.hand_off.unseen_bytes();
+        // Parcels leave at any time, to meet their helpers' beats.
+        let hands_off = self.hand_off.helped_bytes() > 0 || self.is_shedding(now);
         Room {
             free_bytes: most_bytes as i64 - taken_bytes as i64,
             // The busiest client may have gone a transfer beyond its room.
             reserve_bytes: standing_bytes.min(limits.soon_bytes()).max(2 * CAP_BYTES_PER_TRANSFER),
             retry_after: limits.retry_after(),
             horizon: limits.way_through() * u32::from(!self.in_flight.is_empty()),
+            needed_at: if hands_off { Uptime(0) } else { self.next_beat_at },
         }
     }
 

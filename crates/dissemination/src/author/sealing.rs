@@ -79,6 +79,8 @@ impl Author {
             batch = self.seal(step, committee, presence);
         }
         let batch = batch?;
+        let next_beat = limits.on_beat(step.clocks.ledger + limits.batch_interval);
+        self.next_beat_at = step.clocks.uptime_at(next_beat);
         self.rate.spend(step.clocks.ledger, &limits, batch.header());
         self.helping.sealed(step.now, &limits, batch.header());
         self.allowance.saw_batch(&limits, batch.header(), presence.live_validators(step.now));

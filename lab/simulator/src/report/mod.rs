@@ -113,6 +113,12 @@ impl Run {
         self.profile.mean_usage().cores()
     }
 
+    /// The part of those that its threads of this name used.
+    pub fn cores_of(&self, thread: &str) -> f64 {
+        let usage = self.profile.mean_usage();
+        usage.threads.get(thread).map_or(0.0, |time| time.ran_us / usage.up_us)
+    }
+
     /// The sum of one figure over the honest validators.
     pub fn total(&self, figure: impl Fn(&Traffic) -> u64) -> u64 {
         self.traffic.iter().map(figure).sum()
