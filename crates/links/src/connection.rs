@@ -2,16 +2,16 @@
 
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustls::AlertDescription;
 use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::task::JoinSet;
 
 use crate::frame::{EPOCH_BYTES, HEADER_BYTES, Header};
 use crate::heartbeat::Heartbeat;
@@ -63,10 +63,11 @@ impl From<io::Error> for Ended {
     }
 }
 
-struct Connection<'a> {
-    peer: &'a PeerLinks,
+type Ending = Result<Infallible, Ended>;
+
+struct Connection {
+    peer: Arc<PeerLinks>,
     lane: Lane,
-    link: &'a Link,
     heartbeat: Heartbeat,
     controls: Controls,
     keys: Keys,
@@ -75,8 +76,7 @@ struct Connection<'a> {
 }
 
 /// Runs `stream` as the connection of `lane` to `peer`. Dropping the future closes it.
-pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
-    let link = peer.lane(lane);
+pub(crate) async fn carry(peer: &Arc<PeerLinks>, lane: Lane, stream: Stream) {
     let keys = Keys::of(&stream, peer.terms.borrow().own.clone());
     let (controls, keys) = match keys.and_then(|keys| Ok((Controls::of(&stream)?, keys))) {
         Ok(both) => both,
@@ -85,23 +85,19 @@ pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
     // Repair wants all that its path can carry, and nobody's vote waits for it.
     let is_renewed = lane != Lane::Repair && controls.has_bbr();
     let renewal = is_renewed.then(|| Mutex::new(Renewal::new(Instant::now())));
+    let heartbeat = Heartbeat::new();
     let connection =
-        Connection { peer, lane, link, heartbeat: Heartbeat::new(), controls, keys, renewal };
+        Arc::new(Connection { peer: peer.clone(), lane, heartbeat, controls, keys, renewal });
     let (reader, writer) = tokio::io::split(stream);
     let reset = peer.reset.notified();
     let _up = peer.mark_up(lane);
-    // Unlike `select!`, this polls only the part that a frame has woken.
-    let mut parts = FuturesUnordered::from_iter([
-        connection.read_until_shut(reader).map(|Err(reason)| reason).boxed(),
-        connection.write(writer).map(|Err(reason)| reason).boxed(),
-        reset.map(|()| Ended::Reset).boxed(),
-        connection.until_unproven().boxed(),
-    ]);
-    parts.push(match lane {
-        Lane::Control => connection.until_silent().boxed(),
-        _ => connection.heartbeat.keep_alive(&link.outbox).map(|never| match never {}).boxed(),
-    });
-    let reason = parts.next().await.expect("it has parts");
+    let reason = tokio::select! {
+        Err(reason) = connection.read_until_shut(reader) => reason,
+        Err(reason) = apart(connection.clone().write(writer)) => reason,
+        () = reset => Ended::Reset,
+        reason = connection.until_unproven() => reason,
+        reason = connection.until_silent() => reason,
+    };
     if lane == Lane::Control {
         tracing::info!(peer = %peer.id(), %reason, "disconnected");
     } else {
@@ -109,14 +105,28 @@ pub(crate) async fn carry(peer: &PeerLinks, lane: Lane, stream: Stream) {
     }
 }
 
-impl Connection<'_> {
-    async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, Ended> {
+/// Runs one direction in a task of its own, which is never polled again once this future is dropped.
+/// A frame then wakes only that, and not the dozen futures that watch over its connection.
+async fn apart(direction: impl Future<Output = Ending> + Send + 'static) -> Ending {
+    match JoinSet::from_iter([direction]).join_next().await.expect("it has a task") {
+        Ok(ending) => ending,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(Ended::Closed),
+    }
+}
+
+impl Connection {
+    fn link(&self) -> &Link {
+        self.peer.lane(self.lane)
+    }
+
+    async fn read(self: Arc<Self>, mut reader: ReadHalf<Stream>) -> Ending {
         let mut awaited = Epoch(0);
         loop {
             let mut header = [0; HEADER_BYTES];
             reader.read_exact(&mut header).await?;
             self.heartbeat.on_heard();
-            self.link.counters.received_bytes.fetch_add(HEADER_BYTES as u64, Relaxed);
+            self.link().counters.received_bytes.fetch_add(HEADER_BYTES as u64, Relaxed);
             match Header::from(header) {
                 Header::Ping => self.on_ping().await,
                 Header::Pong => self.on_pong().await?,
@@ -137,12 +147,12 @@ impl Connection<'_> {
 
     /// Not reading would still let a flooder fill the kernel's buffer, megabytes for each
     /// connection, at the cost of everyone who shares a link with either of us.
-    async fn read_until_shut(&self, reader: impl AsyncRead + Unpin) -> Result<Infallible, Ended> {
-        let mut shut_until = self.link.shut_until.subscribe();
+    async fn read_until_shut(self: &Arc<Self>, reader: ReadHalf<Stream>) -> Ending {
+        let mut shut_until = self.link().shut_until.subscribe();
         let until = tokio::select! {
             biased;
             until = shut_until.wait_for(|&until| until > Instant::now()) => until.map(|it| *it),
-            Err(reason) = self.read(reader) => return Err(reason),
+            Err(reason) = apart(self.clone().read(reader)) => return Err(reason),
         };
         self.controls.close_receive_window()?;
         tokio::time::sleep_until(until.expect("the link outlives its connections").into()).await;
@@ -188,7 +198,10 @@ impl Connection<'_> {
     }
 
     async fn until_silent(&self) -> Ended {
-        self.heartbeat.until_dead(&self.link.outbox).await;
+        if self.lane != Lane::Control {
+            match self.heartbeat.keep_alive(&self.link().outbox).await {}
+        }
+        self.heartbeat.until_dead(&self.link().outbox).await;
         self.peer.reset.notify_waiters();
         Ended::Silent
     }
@@ -196,7 +209,7 @@ impl Connection<'_> {
     /// Pings and pongs count toward the rate, or they would be a way to flood.
     async fn on_ping(&self) {
         self.take_credit(0).await;
-        self.link.outbox.push(&Frame::PONG);
+        self.link().outbox.push(&Frame::PONG);
     }
 
     async fn on_pong(&self) -> io::Result<()> {
@@ -217,7 +230,7 @@ impl Connection<'_> {
         size_bytes: usize,
         awaited: &mut Epoch,
     ) -> Result<(), Ended> {
-        if size_bytes > self.link.frame_limit_bytes {
+        if size_bytes > self.link().frame_limit_bytes {
             return Err(Ended::Oversized(size_bytes));
         }
         let mut credit = self.take_credit(size_bytes).await;
@@ -225,9 +238,9 @@ impl Connection<'_> {
         self.await_epoch(epoch, awaited).await;
         let sender = self.sender_in(epoch)?.map(|index| (epoch, index));
         let bytes = self.read_if_wanted(reader, sender, size_bytes).await?;
-        self.link.counters.received_bytes.fetch_add((EPOCH_BYTES + size_bytes) as u64, Relaxed);
+        self.link().counters.received_bytes.fetch_add((EPOCH_BYTES + size_bytes) as u64, Relaxed);
         if let Some(((epoch, from), bytes)) = sender.zip(bytes) {
-            if self.lane == Lane::Repair && self.link.allowance.is_outsize(size_bytes) {
+            if self.lane == Lane::Repair && self.link().allowance.is_outsize(size_bytes) {
                 credit.outsize_place = self.peer.outsize_places.clone().acquire_owned().await.ok();
             }
             let delivery = Delivery { epoch, from, lane: self.lane, bytes, credit };
@@ -257,14 +270,14 @@ impl Connection<'_> {
     }
 
     async fn take_credit(&self, size_bytes: usize) -> Credit {
-        if let Some(credit) = self.link.allowance.try_take(size_bytes) {
+        if let Some(credit) = self.link().allowance.try_take(size_bytes) {
             return credit;
         }
         let since = Instant::now();
         self.heartbeat.set_throttled(true);
-        let credit = self.link.allowance.take(size_bytes).await;
+        let credit = self.link().allowance.take(size_bytes).await;
         self.heartbeat.set_throttled(false);
-        self.link.counters.throttled_us.fetch_add(since.elapsed().as_micros() as u64, Relaxed);
+        self.link().counters.throttled_us.fetch_add(since.elapsed().as_micros() as u64, Relaxed);
         credit
     }
 
@@ -290,10 +303,10 @@ impl Connection<'_> {
         Ok(spare::lend(message.into_inner()))
     }
 
-    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible, Ended> {
+    async fn write(self: Arc<Self>, mut writer: WriteHalf<Stream>) -> Ending {
         let mut frames = Vec::new();
         loop {
-            self.link.outbox.take(&mut frames).await;
+            self.link().outbox.take(&mut frames).await;
             if let Some(renewal) = &self.renewal
                 && frames.iter().any(|frame| frame.message_bytes() > 0)
                 && let now = Instant::now()
@@ -307,7 +320,7 @@ impl Connection<'_> {
             }
             write_together(&mut writer, &frames).await?;
             let size_bytes: usize = frames.drain(..).map(|frame| frame.size_bytes()).sum();
-            self.link.counters.sent_bytes.fetch_add(size_bytes as u64, Relaxed);
+            self.link().counters.sent_bytes.fetch_add(size_bytes as u64, Relaxed);
             // A thread that was woken to send has not looked at its sockets. This makes it look
             // before it rests, or steady sending would hold receiving up.
             tokio::task::yield_now().await;
