@@ -1,7 +1,7 @@
 //! The gRPC transport.
 
 use axum::Router;
-use futures_util::future::OptionFuture;
+use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use tidewater_protocol::{Digest, Epoch, Height, Position, TransferId};
@@ -47,10 +47,37 @@ fn one_by_one<T: 'static>(
     paced.fuse().boxed()
 }
 
+/// A call that only hands its question to the service, and its answer back. `async_trait` does not
+/// look into macros, so this boxes the future as that would.
+macro_rules! plain {
+    ($name:ident($request:ident) -> $response:ident = $call:ident) => {
+        fn $name<'a: 'call, 'call>(
+            &'a self,
+            request: Request<proto::$request>,
+        ) -> BoxFuture<'call, Reply<proto::$response>> {
+            let (service, message) = open(request);
+            Box::pin(async move {
+                let question = message.try_into().map_err(CallError::from)?;
+                Ok(Response::new(service.$call(question).await?.into()))
+            })
+        }
+    };
+}
+
 #[tonic::async_trait]
 impl Tidewater for Grpc {
     type SubmitStream = BoxStream<'static, Result<proto::SubmitResponse, Status>>;
     type FollowLogStream = BoxStream<'static, Result<proto::LogPage, Status>>;
+
+    plain!(get_balance(GetBalanceRequest) -> GetBalanceResponse = balance);
+    plain!(get_settings(GetSettingsRequest) -> GetSettingsResponse = settings);
+    plain!(get_hold(GetHoldRequest) -> GetHoldResponse = hold);
+    plain!(get_log(GetLogRequest) -> LogPage = log);
+    plain!(get_statement(GetStatementRequest) -> GetStatementResponse = statement);
+    plain!(get_book(GetBookRequest) -> GetBookResponse = book);
+    plain!(get_book_entries(GetBookEntriesRequest) -> GetBookEntriesResponse = book_entries);
+    plain!(get_records(GetRecordsRequest) -> LogPage = records);
+    plain!(get_batches(GetBatchesRequest) -> GetBatchesResponse = batches);
 
     async fn submit(
         &self,
@@ -107,38 +134,6 @@ impl Tidewater for Grpc {
         Ok(Response::new(proto::GetResultsResponse { results: results.as_ref().map(Into::into) }))
     }
 
-    async fn get_balance(
-        &self,
-        request: Request<proto::GetBalanceRequest>,
-    ) -> Reply<proto::GetBalanceResponse> {
-        let (service, message) = open(request);
-        let answer = service.balance(message.try_into().map_err(CallError::from)?).await?;
-        Ok(Response::new(answer.into()))
-    }
-
-    async fn get_settings(
-        &self,
-        request: Request<proto::GetSettingsRequest>,
-    ) -> Reply<proto::GetSettingsResponse> {
-        let (service, message) = open(request);
-        let answer = service.settings(message.try_into().map_err(CallError::from)?).await?;
-        Ok(Response::new(answer.into()))
-    }
-
-    async fn get_hold(
-        &self,
-        request: Request<proto::GetHoldRequest>,
-    ) -> Reply<proto::GetHoldResponse> {
-        let (service, message) = open(request);
-        let answer = service.hold(message.try_into().map_err(CallError::from)?).await?;
-        Ok(Response::new(answer.into()))
-    }
-
-    async fn get_log(&self, request: Request<proto::GetLogRequest>) -> Reply<proto::LogPage> {
-        let (service, message) = open(request);
-        Ok(Response::new(service.log(message.into()).await?.into()))
-    }
-
     async fn follow_log(
         &self,
         request: Request<proto::FollowLogRequest>,
@@ -146,41 +141,6 @@ impl Tidewater for Grpc {
         let (service, message) = open(request);
         let pages = service.follow(Position(message.from_position), message.proofs).await?;
         Ok(Response::new(one_by_one(pages.map_ok(Into::into).err_into())))
-    }
-
-    async fn get_statement(
-        &self,
-        request: Request<proto::GetStatementRequest>,
-    ) -> Reply<proto::GetStatementResponse> {
-        let (service, message) = open(request);
-        let page = service.statement(message.try_into().map_err(CallError::from)?).await?;
-        Ok(Response::new(page.into()))
-    }
-
-    async fn get_book(
-        &self,
-        request: Request<proto::GetBookRequest>,
-    ) -> Reply<proto::GetBookResponse> {
-        let (service, message) = open(request);
-        Ok(Response::new(service.book(message.try_into().map_err(CallError::from)?).await?.into()))
-    }
-
-    async fn get_book_entries(
-        &self,
-        request: Request<proto::GetBookEntriesRequest>,
-    ) -> Reply<proto::GetBookEntriesResponse> {
-        let (service, message) = open(request);
-        let page = service.book_entries(message.try_into().map_err(CallError::from)?).await?;
-        Ok(Response::new(page.into()))
-    }
-
-    async fn get_records(
-        &self,
-        request: Request<proto::GetRecordsRequest>,
-    ) -> Reply<proto::LogPage> {
-        let (service, message) = open(request);
-        let records = service.records(message.try_into().map_err(CallError::from)?).await?;
-        Ok(Response::new(records.into()))
     }
 
     async fn get_handovers(
@@ -198,15 +158,6 @@ impl Tidewater for Grpc {
     ) -> Reply<proto::GetBlocksResponse> {
         let (service, message) = open(request);
         Ok(Response::new(service.blocks(Height(message.from_height)).await?.into()))
-    }
-
-    async fn get_batches(
-        &self,
-        request: Request<proto::GetBatchesRequest>,
-    ) -> Reply<proto::GetBatchesResponse> {
-        let (service, message) = open(request);
-        let batches = service.batches(message.try_into().map_err(CallError::from)?).await?;
-        Ok(Response::new(batches.into()))
     }
 
     async fn get_governance(

@@ -1,6 +1,7 @@
 //! Balances and settings, each signed by f+1 validators.
 
 use std::collections::HashMap;
+use std::convert::identity;
 use std::hash::Hash;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -36,13 +37,8 @@ impl Client {
         wallet: WalletId,
         currency: Currency,
     ) -> Result<Verified<Confirmed<Balance>>, ReadError> {
-        let read = |roster: Arc<Roster>| async move {
-            let height = Some(self.present_height(&roster, currency).await?);
-            let query =
-                BalanceQuery { height, signed: true, ..BalanceQuery::latest(wallet, currency) };
-            confirm_balance(&roster, query).await
-        };
-        let proof = self.in_newest_epoch(read).await?;
+        let latest = BalanceQuery::latest(wallet, currency);
+        let proof = self.confirm_present_figure(latest, identity).await?;
         check_age(proof.statement.timestamp).map(|()| proof)
     }
 
@@ -52,14 +48,9 @@ impl Client {
         wallet: WalletId,
         currency: Currency,
     ) -> Result<DebitCount, ReadError> {
-        let read = |roster: Arc<Roster>| async move {
-            let height = Some(self.present_height(&roster, currency).await?);
-            let latest = BalanceQuery::latest(wallet, currency);
-            confirm_count(&roster, BalanceQuery { height, signed: true, debits: true, ..latest })
-                .await
-        };
-        let count = self.in_newest_epoch(read).await?;
-        check_age(count.timestamp).map(|()| DebitCount(count))
+        let latest = BalanceQuery { debits: true, ..BalanceQuery::latest(wallet, currency) };
+        let count = self.confirm_present_figure(latest, DebitCount).await?.statement;
+        check_age(count.0.timestamp).map(|()| count)
     }
 
     /// Who controls a wallet, and whether its account is frozen. As recent as a confirmed balance.
@@ -120,12 +111,7 @@ impl Client {
     ) -> Result<Verified<Confirmed<S>>, ReadError> {
         let read = |roster: Arc<Roster>| async move {
             let height = Some(self.present_height(&roster, latest.currency).await?);
-            let query = BalanceQuery { height, signed: true, ..latest };
-            let proof = confirm(&roster, |validator| async move {
-                let answer = with_retries(|| validator.balance(query)).await?;
-                Ok((kind(answer.balance), answer.share))
-            });
-            proof.await
+            confirm_figure(&roster, BalanceQuery { height, signed: true, ..latest }, kind).await
         };
         self.in_newest_epoch(read).await
     }
@@ -205,21 +191,20 @@ pub(super) async fn confirm_count(
     roster: &Roster,
     query: BalanceQuery,
 ) -> Result<Balance, ReadError> {
-    if !query.debits {
-        return Ok(confirm_balance(roster, query).await?.statement);
-    }
-    let proof = confirm(roster, |validator| async move {
-        with_retries(|| validator.balance(query)).await.map(|it| (DebitCount(it.balance), it.share))
-    });
-    Ok(proof.await?.statement.0)
+    Ok(match query.debits {
+        true => confirm_figure(roster, query, DebitCount).await?.statement.0,
+        false => confirm_figure(roster, query, identity).await?.statement,
+    })
 }
 
-pub(super) async fn confirm_balance(
+/// The balance, or another `kind` of statement that has its fields.
+pub(super) async fn confirm_figure<S: Statement + Clone + Eq + Hash>(
     roster: &Roster,
     query: BalanceQuery,
-) -> Result<Verified<Confirmed<Balance>>, ReadError> {
+    kind: fn(Balance) -> S,
+) -> Result<Verified<Confirmed<S>>, ReadError> {
     let proof = confirm(roster, |validator| async move {
-        with_retries(|| validator.balance(query)).await.map(|it| (it.balance, it.share))
+        with_retries(|| validator.balance(query)).await.map(|it| (kind(it.balance), it.share))
     });
     proof.await
 }

@@ -3,13 +3,14 @@
 //! `accept-loss` undoes blocks, and others then take their heights and positions. Those have later
 //! timestamps. So a height and a timestamp name a block, and with it the whole log before it.
 
+use std::convert::identity;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
 use tidewater_rpc::BalanceQuery;
 
-use super::accounts::confirm_balance;
+use super::accounts::confirm_figure;
 use crate::transport::roster::Roster;
 use crate::{Client, ReadError};
 
@@ -42,7 +43,8 @@ impl Client {
         }
         let latest = BalanceQuery::latest(WalletId::NOBODY, self.any_currency()?);
         let query = BalanceQuery { height: Some(height), signed: true, ..latest };
-        let read = |roster: Arc<Roster>| async move { confirm_balance(&roster, query).await };
+        let read =
+            |roster: Arc<Roster>| async move { confirm_figure(&roster, query, identity).await };
         Ok(self.in_newest_epoch(read).await?.statement.timestamp == timestamp)
     }
 

@@ -3,6 +3,7 @@
 //! Two confirmed balances say how many transfers lie between them. So many distinct ones, each with
 //! its receipt, must be all of them (docs/spec/api.md).
 
+use std::convert::identity;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -11,7 +12,7 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::{BalanceQuery, LogRecord, MAX_PAGE_RECORDS, StatementQuery};
 
-use super::accounts::{confirm_balance, confirm_closing_height, confirm_count};
+use super::accounts::{confirm_closing_height, confirm_count, confirm_figure};
 use super::race::race;
 use crate::error::expect;
 use crate::reads::statement::proven_until;
@@ -255,7 +256,8 @@ async fn history_from<K: Default>(
     let at = |height, next| BalanceQuery { height, next, signed: true, debits, ..latest };
     let confirming_closing = async {
         if earlier.is_some() {
-            reading.closing = Some(confirm_balance(roster, at(earlier, next)).await?.into_inner());
+            reading.closing =
+                Some(confirm_figure(roster, at(earlier, next), identity).await?.into_inner());
         }
         Ok::<_, ReadError>(reading.closing.as_ref().map_or(closing, |it| it.statement))
     };
@@ -270,7 +272,7 @@ async fn history_from<K: Default>(
                 } else {
                     reading
                         .opening
-                        .insert(confirm_balance(roster, query).await?.into_inner())
+                        .insert(confirm_figure(roster, query, identity).await?.into_inner())
                         .statement
                 };
                 expect(opening.timestamp < since, "the opening balance is too new")?;

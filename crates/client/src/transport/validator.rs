@@ -33,6 +33,13 @@ const MAX_BLOCK_PAGE_BYTES: usize = 64 << 20;
 
 pub(crate) type Pages = Streaming<proto::LogPage>;
 
+/// Makes one call of the API, within the connection's timeout.
+macro_rules! call {
+    ($connection:expr, $method:ident, $request:expr) => {
+        $connection.call($connection.stub()?.$method($request)).await
+    };
+}
+
 /// One validator. It is connected to when it is first used.
 pub struct Validator {
     pub(crate) index: ValidatorIndex,
@@ -105,10 +112,9 @@ impl Validator {
 
     /// What it knows of a transfer.
     pub async fn transfer(&self, id: TransferId) -> Result<Lookup, ReadError> {
-        let connection = &self.connection;
-        let request = connection.request(proto::GetTransferRequest { id: id.0.to_vec().into() });
-        self.check_lookup(id, connection.call(connection.stub()?.get_transfer(request)).await?)
-            .await
+        let request =
+            self.connection.request(proto::GetTransferRequest { id: id.0.to_vec().into() });
+        self.check_lookup(id, call!(self.connection, get_transfer, request)?).await
     }
 
     /// The same for up to 100.
@@ -116,10 +122,7 @@ impl Validator {
         let (connection, mut lookups) = (&self.connection, Vec::new());
         let request =
             proto::GetTransfersRequest { ids: ids.iter().map(|it| it.0.to_vec().into()).collect() };
-        let answers = connection
-            .call(connection.stub()?.get_transfers(connection.request(request)))
-            .await?
-            .answers;
+        let answers = call!(connection, get_transfers, connection.request(request))?.answers;
         expect(answers.len() == ids.len(), "answers are missing")?;
         for (&id, answer) in ids.iter().zip(answers) {
             lookups.push(self.check_lookup(id, answer).await?);
@@ -153,72 +156,44 @@ impl Validator {
         let freezer = issuer.filter(|_| query.freeze).unwrap_or(query.wallet);
         let readers =
             [Scope::Wallet(query.wallet), Scope::Currency(query.currency), Scope::Wallet(freezer)];
-        let message = connection
-            .call(connection.stub()?.get_balance(self.request_as(&readers, query.into())))
-            .await?;
-        let answer = BalanceAnswer::decode(&query, message)?;
-        let height = answer.balance.height;
-        expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
-        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
+        let message = call!(connection, get_balance, self.request_as(&readers, query.into()))?;
+        let answer @ BalanceAnswer { balance, share, .. } = BalanceAnswer::decode(&query, message)?;
+        let height = balance.height;
+        check_terms((query.height, query.signed), height, share)?;
         match query.challenge {
-            Some(challenge) => {
-                self.check_share(LatestHeight { challenge, height }, answer.share).await?
-            }
-            None if query.freeze => {
-                self.check_share(FreezeStatus(answer.balance), answer.share).await?
-            }
-            None if query.supply => self.check_share(Supply(answer.balance), answer.share).await?,
-            None if query.debits => {
-                self.check_share(DebitCount(answer.balance), answer.share).await?
-            }
-            None => self.check_share(answer.balance, answer.share).await?,
+            Some(challenge) => self.check_share(LatestHeight { challenge, height }, share).await?,
+            None if query.freeze => self.check_share(FreezeStatus(balance), share).await?,
+            None if query.supply => self.check_share(Supply(balance), share).await?,
+            None if query.debits => self.check_share(DebitCount(balance), share).await?,
+            None => self.check_share(balance, share).await?,
         }
         Ok(answer)
     }
 
     /// Who it says controls a wallet.
     pub async fn settings(&self, query: SettingsQuery) -> Result<SettingsAnswer, ReadError> {
-        let connection = &self.connection;
-        let message = connection
-            .call(connection.stub()?.get_settings(self.request_as(
-                &[Scope::Wallet(query.wallet), Scope::Currency(query.currency)],
-                query.into(),
-            )))
-            .await?;
-        let answer = SettingsAnswer::decode(&query, message)?;
-        let height = answer.settings.height;
-        expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
-        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
-        self.check_share(answer.settings.clone(), answer.share).await?;
-        Ok(answer)
+        let readers = [Scope::Wallet(query.wallet), Scope::Currency(query.currency)];
+        let request = self.request_as(&readers, query.into());
+        let answer =
+            SettingsAnswer::decode(&query, call!(self.connection, get_settings, request)?)?;
+        check_terms((query.height, query.signed), answer.settings.height, answer.share)?;
+        self.check_share(answer.settings.clone(), answer.share).await.map(|()| answer)
     }
 
     /// Whether it says that a hold is open.
     pub async fn hold(&self, query: HoldQuery) -> Result<HoldAnswer, ReadError> {
-        let connection = &self.connection;
-        let request = connection.request(query.into());
-        let message = connection.call(connection.stub()?.get_hold(request)).await?;
-        let answer = HoldAnswer::decode(&query, message)?;
-        let height = answer.status.height;
-        expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
-        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
-        self.check_share(answer.status, answer.share).await?;
-        Ok(answer)
+        let request = self.connection.request(query.into());
+        let answer = HoldAnswer::decode(&query, call!(self.connection, get_hold, request)?)?;
+        check_terms((query.height, query.signed), answer.status.height, answer.share)?;
+        self.check_share(answer.status, answer.share).await.map(|()| answer)
     }
 
     /// What it says the head of a wallet's book is.
     pub async fn book(&self, query: BookQuery) -> Result<BookAnswer, ReadError> {
-        let connection = &self.connection;
         let request = self.request_as(&[Scope::Wallet(query.wallet)], query.into());
-        let answer = BookAnswer::decode(
-            &query,
-            connection.call(connection.stub()?.get_book(request)).await?,
-        )?;
-        let height = answer.status.height;
-        expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
-        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
-        self.check_share(answer.status, answer.share).await?;
-        Ok(answer)
+        let answer = BookAnswer::decode(&query, call!(self.connection, get_book, request)?)?;
+        check_terms((query.height, query.signed), answer.status.height, answer.share)?;
+        self.check_share(answer.status, answer.share).await.map(|()| answer)
     }
 
     /// What it says of many wallets, and the name under which it keeps their list.
@@ -227,13 +202,11 @@ impl Validator {
         surveyed: Surveyed,
         query: SurveyQuery,
     ) -> Result<(Digest, SurveyAnswer), ReadError> {
-        let (connection, request) =
-            (&self.connection, self.request_as(&[], (surveyed, query).into()));
-        let message = connection.call(connection.stub()?.get_survey(request)).await?;
+        let request = self.request_as(&[], (surveyed, query).into());
+        let message = call!(self.connection, get_survey, request)?;
         let (list, answer) = <(Digest, SurveyAnswer)>::try_from(message)?;
         let SurveyStatus { digest, height, .. } = answer.status;
-        expect(query.height.is_none_or(|asked| asked == height), "it is for another height")?;
-        expect(answer.share.is_some() == query.signed, "its signature is missing")?;
+        check_terms((query.height, query.signed), height, answer.share)?;
         let do_fit = !query.summaries || SurveyStatus::digest_of(&answer.summaries) == digest;
         expect(do_fit, "the summaries have another digest")?;
         self.check_share(answer.status, answer.share).await?;
@@ -244,7 +217,7 @@ impl Validator {
     pub async fn results(&self, position: Position) -> Result<Option<BlockResults>, ReadError> {
         let connection = &self.connection;
         let request = connection.request(proto::GetResultsRequest { position: position.0 });
-        let message = connection.call(connection.stub()?.get_results(request)).await?;
+        let message = call!(connection, get_results, request)?;
         let Some(results) = message.results.map(ProvenResults::try_from).transpose()? else {
             return Ok(None);
         };
@@ -259,16 +232,14 @@ impl Validator {
 
     /// A page of a wallet's book. Nothing in it is verified here: it must hash to a proven head.
     pub async fn book_entries(&self, query: BookEntriesQuery) -> Result<BookPage, ReadError> {
-        let connection = &self.connection;
         let request = self.request_as(&[Scope::Wallet(query.wallet)], query.into());
-        Ok(connection.call(connection.stub()?.get_book_entries(request)).await?.try_into()?)
+        Ok(call!(self.connection, get_book_entries, request)?.try_into()?)
     }
 
     /// The records at the first few of these positions of a wallet's book.
     pub async fn records(&self, query: RecordsQuery) -> Result<Vec<LogRecord>, ReadError> {
-        let connection = &self.connection;
         let request = self.request_as(&[Scope::Wallet(query.wallet)], query.clone().into());
-        let page = connection.call(connection.stub()?.get_records(request)).await?;
+        let page = call!(self.connection, get_records, request)?;
         let mut records: Vec<LogRecord> = page.try_into()?;
         let positions = Vec::from_iter(records.iter().map(|it| it.position));
         let are_as_asked = !positions.is_empty() && query.positions.starts_with(&positions);
@@ -280,9 +251,7 @@ impl Validator {
 
     /// A page of its log.
     pub async fn log(&self, query: LogQuery) -> Result<Vec<LogRecord>, ReadError> {
-        let connection = &self.connection;
-        let page =
-            connection.call(connection.stub()?.get_log(self.request_as(&[], query.into()))).await?;
+        let page = call!(self.connection, get_log, self.request_as(&[], query.into()))?;
         check_length(page.records.len(), query.limit)?;
         self.check_log(page.try_into()?, query.from, query.proofs).await
     }
@@ -308,14 +277,9 @@ impl Validator {
     /// A page of a wallet's statement. Proofs show that each record is true,
     /// not that none was left out.
     pub async fn statement(&self, query: StatementQuery) -> Result<StatementPage, ReadError> {
-        let connection = &self.connection;
-        let message = connection
-            .call(connection.stub()?.get_statement(self.request_as(
-                &[Scope::Wallet(query.wallet), Scope::Currency(query.currency)],
-                query.into(),
-            )))
-            .await?;
-        let mut page = StatementPage::try_from(message)?;
+        let readers = [Scope::Wallet(query.wallet), Scope::Currency(query.currency)];
+        let request = self.request_as(&readers, query.into());
+        let mut page = StatementPage::try_from(call!(self.connection, get_statement, request)?)?;
         check_length(page.records.len(), query.limit)?;
         let concerns_wallet =
             |LogRecord { transfer, .. }: &LogRecord| transfer.touches(query.wallet, query.currency);
@@ -342,7 +306,7 @@ impl Validator {
         }
         // Their proofs have brought the handovers that tell each block's version.
         let is_debit = |it: &LogRecord| {
-            let accounts = connection.network.debited_by(&it.transfer, it.outcome, it.height);
+            let accounts = self.connection.network.debited_by(&it.transfer, it.outcome, it.height);
             accounts.contains(&(query.wallet, query.currency))
         };
         expect(!query.debits || page.records.iter().all(is_debit), "a record is not a debit")?;
@@ -359,19 +323,15 @@ impl Validator {
 
     /// The first few of these batches, for an auditor, who must compare their digests.
     pub async fn batches(&self, digests: &[BatchDigest]) -> Result<Vec<Batch>, ReadError> {
-        let connection = &self.connection;
-        Ok(connection
-            .call(connection.stub()?.get_batches(self.request_as(&[], digests.into())))
-            .await?
-            .try_into()?)
+        let request = self.request_as(&[], digests.into());
+        Ok(call!(self.connection, get_batches, request)?.try_into()?)
     }
 
     /// Pages for [`Self::check_log`].
     pub(crate) async fn open_log(&self, from: Position, proofs: bool) -> Result<Pages, ReadError> {
-        let connection = &self.connection;
         let request =
             self.request_as(&[], proto::FollowLogRequest { from_position: from.0, proofs });
-        connection.call(connection.stub()?.follow_log(request)).await
+        call!(self.connection, follow_log, request)
     }
 
     pub(crate) async fn check_log(
@@ -437,6 +397,16 @@ impl Validator {
         let is_good = is_own && Signed { statement, share }.check(&committee).is_ok();
         expect(is_good, "the signature is not its own")
     }
+}
+
+/// An answer is for the height that was asked, if any, and is signed if that was asked.
+fn check_terms(
+    (asked, signed): (Option<Height>, bool),
+    height: Height,
+    share: Option<EpochShare>,
+) -> Result<(), ReadError> {
+    expect(asked.is_none_or(|asked| asked == height), "it is for another height")?;
+    expect(share.is_some() == signed, "its signature is missing")
 }
 
 /// A limit of 0 leaves the length to the validator.

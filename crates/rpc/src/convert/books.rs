@@ -1,79 +1,37 @@
 //! The questions about a book, and their answers. An answer does not repeat its question.
 
-use tidewater_protocol::{BookEntry, BookStatus, Height, Position, Timestamp};
+use tidewater_protocol::{BookEntry, BookStatus, Height, Position};
 
+use super::field::{Field, answer, message};
 use super::{Malformed, copy, fixed};
 use crate::proto::get_book_entries_request as request;
 use crate::{BookAnswer, BookEntriesQuery, BookPage, BookQuery, Origin, RecordsQuery, proto};
 
-impl From<BookQuery> for proto::GetBookRequest {
-    fn from(BookQuery { wallet, height, signed }: BookQuery) -> Self {
-        Self { wallet: copy(&wallet.0), height: height.map(|height| height.0), signed }
+message!(BookQuery as GetBookRequest { wallet, height, signed });
+answer!(
+    BookAnswer { share } as GetBookResponse,
+    status: BookStatus { head, count, height; timestamp as timestamp_us },
+    asked by BookQuery { wallet }
+);
+
+message!(BookEntriesQuery as GetBookEntriesRequest {
+    wallet, origin, limit;
+    from as from_number, end as end_number
+});
+
+impl Field<Option<request::Origin>> for Origin {
+    fn encode(self) -> Option<request::Origin> {
+        Some(match self {
+            Self::Height(height) => request::Origin::Height(height.0),
+            Self::Position(position) => request::Origin::Position(position.0),
+        })
     }
-}
 
-impl TryFrom<proto::GetBookRequest> for BookQuery {
-    type Error = Malformed;
-
-    fn try_from(message: proto::GetBookRequest) -> Result<Self, Malformed> {
-        let proto::GetBookRequest { wallet, height, signed } = message;
-        Ok(Self { wallet: fixed(&wallet, "wallet")?, height: height.map(Height), signed })
-    }
-}
-
-impl From<BookAnswer> for proto::GetBookResponse {
-    fn from(BookAnswer { status, share }: BookAnswer) -> Self {
-        Self {
-            head: copy(&status.head.0),
-            count: status.count,
-            height: status.height.0,
-            timestamp_us: status.timestamp.0,
-            share: share.map(Into::into),
-        }
-    }
-}
-
-impl BookAnswer {
-    /// Reads the response to `query`.
-    pub fn decode(query: &BookQuery, message: proto::GetBookResponse) -> Result<Self, Malformed> {
-        let status = BookStatus {
-            wallet: query.wallet,
-            head: fixed(&message.head, "head")?,
-            count: message.count,
-            height: Height(message.height),
-            timestamp: Timestamp(message.timestamp_us),
-        };
-        Ok(Self { status, share: message.share.map(TryInto::try_into).transpose()? })
-    }
-}
-
-impl From<BookEntriesQuery> for proto::GetBookEntriesRequest {
-    fn from(BookEntriesQuery { wallet, from, end, origin, limit }: BookEntriesQuery) -> Self {
-        let origin = Some(match origin {
-            Origin::Height(height) => request::Origin::Height(height.0),
-            Origin::Position(position) => request::Origin::Position(position.0),
-        });
-        let limit = limit.try_into().unwrap_or(u32::MAX);
-        Self { wallet: copy(&wallet.0), from_number: from, end_number: end, origin, limit }
-    }
-}
-
-impl TryFrom<proto::GetBookEntriesRequest> for BookEntriesQuery {
-    type Error = Malformed;
-
-    fn try_from(message: proto::GetBookEntriesRequest) -> Result<Self, Malformed> {
-        let proto::GetBookEntriesRequest {
-            wallet,
-            from_number: from,
-            end_number: end,
-            origin,
-            limit,
-        } = message;
-        let origin = match origin.ok_or(Malformed("height or position"))? {
-            request::Origin::Height(height) => Origin::Height(Height(height)),
-            request::Origin::Position(position) => Origin::Position(Position(position)),
-        };
-        Ok(Self { wallet: fixed(&wallet, "wallet")?, from, end, origin, limit: limit as usize })
+    fn decode(field: Option<request::Origin>, _: &'static str) -> Result<Self, Malformed> {
+        Ok(match field.ok_or(Malformed("height or position"))? {
+            request::Origin::Height(height) => Self::Height(Height(height)),
+            request::Origin::Position(position) => Self::Position(Position(position)),
+        })
     }
 }
 
@@ -95,19 +53,4 @@ impl TryFrom<proto::GetBookEntriesResponse> for BookPage {
     }
 }
 
-impl From<RecordsQuery> for proto::GetRecordsRequest {
-    fn from(RecordsQuery { wallet, positions, proofs }: RecordsQuery) -> Self {
-        let positions = positions.into_iter().map(|position| position.0).collect();
-        Self { wallet: copy(&wallet.0), positions, proofs }
-    }
-}
-
-impl TryFrom<proto::GetRecordsRequest> for RecordsQuery {
-    type Error = Malformed;
-
-    fn try_from(message: proto::GetRecordsRequest) -> Result<Self, Malformed> {
-        let proto::GetRecordsRequest { wallet, positions, proofs } = message;
-        let positions = positions.into_iter().map(Position).collect();
-        Ok(Self { wallet: fixed(&wallet, "wallet")?, positions, proofs })
-    }
-}
+message!(RecordsQuery as GetRecordsRequest { wallet, positions, proofs });

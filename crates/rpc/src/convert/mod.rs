@@ -1,6 +1,7 @@
 //! Between the Rust types and their gRPC form.
 
 mod books;
+mod field;
 mod handovers;
 mod history;
 mod proofs;
@@ -11,7 +12,6 @@ mod wallets;
 
 use bytes::Bytes;
 pub use submit::Replies;
-use tidewater_protocol::ValidatorIndex;
 
 /// A message in which the named field is missing or makes no sense.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,8 +31,4 @@ where
     P: TryInto<T, Error = Malformed>,
 {
     field.ok_or(Malformed(name))?.try_into()
-}
-
-fn validator(index: u32) -> Result<ValidatorIndex, Malformed> {
-    index.try_into().map(ValidatorIndex).map_err(|_| Malformed("validator index"))
 }

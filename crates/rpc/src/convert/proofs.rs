@@ -1,12 +1,12 @@
 //! The parts of a receipt.
 
 use tidewater_protocol::{
-    Anchor, Basis, BlockResults, CertifiedResults, CutNumber, Digest, Epoch, EpochShare, Height,
-    Inclusion, LogEntry, MerklePath, Outcome, Position, ProvenResults, Seal, Share, SignerSet,
-    Timestamp,
+    Anchor, Basis, BlockResults, CertifiedResults, Digest, Epoch, EpochShare, Height, Inclusion,
+    LogEntry, MerklePath, Outcome, Position, ProvenResults, Seal, Share, SignerSet, Timestamp,
 };
 
-use super::{Malformed, copy, fixed, required, validator};
+use super::field::{Field, message, travel};
+use super::{Malformed, copy, fixed, required};
 use crate::proto;
 
 /// As many as `left_sides` has bits.
@@ -95,31 +95,7 @@ impl TryFrom<proto::CertifiedResults> for ProvenResults {
     }
 }
 
-impl From<Seal> for proto::Seal {
-    fn from(seal: Seal) -> Self {
-        Self {
-            cut: seal.cut.0,
-            height: seal.height.0,
-            checkpoint: copy(&seal.checkpoint.0),
-            history_root: copy(&seal.history_root.0),
-            results_root: copy(&seal.results_root.0),
-        }
-    }
-}
-
-impl TryFrom<proto::Seal> for Seal {
-    type Error = Malformed;
-
-    fn try_from(message: proto::Seal) -> Result<Self, Malformed> {
-        Ok(Self {
-            cut: CutNumber(message.cut),
-            height: Height(message.height),
-            checkpoint: fixed(&message.checkpoint, "checkpoint")?,
-            history_root: fixed(&message.history_root, "history root")?,
-            results_root: fixed(&message.results_root, "results root")?,
-        })
-    }
-}
+message!(Seal as Seal { cut, height, checkpoint, history_root, results_root });
 
 impl From<&MerklePath> for proto::MerklePath {
     fn from(path: &MerklePath) -> Self {
@@ -179,7 +155,9 @@ impl TryFrom<proto::Share> for EpochShare {
 
     fn try_from(message: proto::Share) -> Result<Self, Malformed> {
         let signature = fixed(&message.signature, "signature")?;
-        let share = Share { signer: validator(message.signer)?, signature };
+        let share = Share { signer: Field::decode(message.signer, "signer")?, signature };
         Ok(Self { epoch: Epoch(message.epoch), share })
     }
 }
+
+travel!(EpochShare as proto::Share, |it| it.into(), it.try_into().ok());

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use tidewater_protocol::{
-    Epoch, Height, Inclusion, LogEntry, Position, ProvenResults, Receipt, Round, Timestamp,
-    Transfer, ValidatorIndex,
+    Height, Inclusion, LogEntry, Position, ProvenResults, Receipt, Timestamp, Transfer,
+    ValidatorIndex,
 };
 
+use super::field::{Field, message};
 use super::proofs::{outcome, outcome_fields};
-use super::{Malformed, copy, fixed, validator};
+use super::{Malformed, copy};
 use crate::proto::get_transfer_response::Answer;
 use crate::{LogQuery, LogRecord, Lookup, NodeStatus, proto};
 
@@ -102,77 +103,28 @@ impl TryFrom<proto::GetTransferResponse> for Lookup {
     }
 }
 
-impl From<LogQuery> for proto::GetLogRequest {
-    fn from(query: LogQuery) -> Self {
-        let limit = query.limit.try_into().unwrap_or(u32::MAX);
-        Self { from_position: query.from.0, limit, proofs: query.proofs }
-    }
-}
+message!(LogQuery as GetLogRequest { limit, proofs; from as from_position });
 
-impl From<proto::GetLogRequest> for LogQuery {
-    fn from(message: proto::GetLogRequest) -> Self {
-        let from = Position(message.from_position);
-        Self { from, limit: message.limit as usize, proofs: message.proofs }
-    }
-}
+message!(NodeStatus as NodeStatus {
+    network, epoch, handover, validator, caught_up, round, committed_height, executed_height,
+    log_length, connected_peers, leaders, history_whole, refill_blocks, whole_members, release,
+    votes_in_time;
+    executed_timestamp as executed_timestamp_us
+});
 
-impl From<NodeStatus> for proto::NodeStatus {
-    fn from(status: NodeStatus) -> Self {
+impl Field<Vec<proto::VotesInTime>> for BTreeMap<ValidatorIndex, u8> {
+    fn encode(self) -> Vec<proto::VotesInTime> {
         let votes = |(member, percentage): (ValidatorIndex, u8)| proto::VotesInTime {
-            validator: member.0.into(),
+            validator: member.encode(),
             percentage: percentage.into(),
         };
-        Self {
-            network: copy(&status.network.0),
-            epoch: status.epoch.0,
-            handover: status.handover.map(|it| copy(&it.0)),
-            validator: status.validator.0.into(),
-            caught_up: status.caught_up,
-            round: status.round.0,
-            committed_height: status.committed_height.0,
-            executed_height: status.executed_height.0,
-            executed_timestamp_us: status.executed_timestamp.0,
-            log_length: status.log_length.0,
-            connected_peers: status.connected_peers,
-            history_whole: status.history_whole,
-            refill_blocks: status.refill_blocks,
-            whole_members: status.whole_members,
-            release: status.release,
-            votes_in_time: status.votes_in_time.into_iter().map(votes).collect(),
-            leaders: status.leaders.iter().map(|leader| leader.0.into()).collect(),
-        }
+        self.into_iter().map(votes).collect()
     }
-}
 
-impl TryFrom<proto::NodeStatus> for NodeStatus {
-    type Error = Malformed;
-
-    fn try_from(message: proto::NodeStatus) -> Result<Self, Malformed> {
+    fn decode(field: Vec<proto::VotesInTime>, name: &'static str) -> Result<Self, Malformed> {
         let votes = |it: proto::VotesInTime| {
-            validator(it.validator).map(|member| (member, it.percentage.min(100) as u8))
+            Ok((Field::decode(it.validator, name)?, it.percentage.min(100) as u8))
         };
-        Ok(Self {
-            network: fixed(&message.network, "network id")?,
-            epoch: Epoch(message.epoch),
-            handover: message.handover.map(|it| fixed(&it, "handover hash")).transpose()?,
-            validator: validator(message.validator)?,
-            caught_up: message.caught_up,
-            round: Round(message.round),
-            committed_height: Height(message.committed_height),
-            executed_height: Height(message.executed_height),
-            executed_timestamp: Timestamp(message.executed_timestamp_us),
-            log_length: Position(message.log_length),
-            connected_peers: message.connected_peers,
-            history_whole: message.history_whole,
-            refill_blocks: message.refill_blocks,
-            whole_members: message.whole_members,
-            release: message.release,
-            votes_in_time: message
-                .votes_in_time
-                .into_iter()
-                .map(votes)
-                .collect::<Result<_, _>>()?,
-            leaders: message.leaders.into_iter().map(validator).collect::<Result<_, _>>()?,
-        })
+        field.into_iter().map(votes).collect()
     }
 }
