@@ -18,8 +18,8 @@ const STRANGERS_AT_FULL_SPEED: u32 = 8;
 /// A client may tie up so much memory for each of its calls, within the range below.
 const HELD_BYTES_PER_CALL: usize = 3 * MIB / 2;
 const HELD_BYTES: RangeInclusive<usize> = 8 * MIB..=512 * MIB;
-/// A receipt that waits for its client to take it.
-const ANSWER_BYTES: usize = 1 << 10;
+/// About what a receipt or a record takes in memory, beside its transfer.
+pub(crate) const ANSWER_BYTES: usize = 1 << 10;
 /// The pages that a client's reads are making, before they count as answers.
 const PAGES_BYTES: usize = 96 * MIB;
 

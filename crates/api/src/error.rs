@@ -10,6 +10,7 @@ use tidewater_protocol::Currency;
 use tidewater_rpc::{MAX_TRANSFERS_PER_REQUEST, Malformed};
 use tonic::Code;
 
+use crate::access::ROOM_WAIT;
 use crate::oversized::{MAX_HEADER_BYTES, MAX_URL_BYTES};
 use crate::permission::Denial;
 use crate::{Unavailable, json};
@@ -49,8 +50,9 @@ pub(crate) enum CallError {
 }
 
 impl CallError {
-    /// The client's unread requests and untaken answers fill the memory that it may tie up.
-    pub const HOLDS_TOO_MUCH: Self = Self::OverLimit(Duration::from_millis(200));
+    /// The client has all the calls open that it may, or its unread requests and untaken answers fill
+    /// the memory that it may tie up.
+    pub const HOLDS_TOO_MUCH: Self = Self::OverLimit(ROOM_WAIT);
 
     fn codes(&self) -> (&'static str, StatusCode, Code) {
         let unavailable = |name| (name, StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);

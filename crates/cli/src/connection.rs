@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
@@ -11,6 +12,8 @@ use tidewater_protocol::{Digest, Epochs, Genesis, Pass, PublicKey, ValidatorInde
 
 use crate::files;
 
+/// Before a command asks a validator the same again.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub const OUTBOX: &str = "outbox";
 
 const TOKEN_WITH_INDEX: &str = "an index can pass to another firm, which would get your token; \

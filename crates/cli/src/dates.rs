@@ -29,12 +29,7 @@ pub fn parse(text: &str) -> Result<Timestamp, &'static str> {
 /// The same, but a day means its end.
 pub fn parse_latest(text: &str) -> Result<Timestamp, &'static str> {
     let is_day = !text.contains(['T', ' ']);
-    Ok(parse(text)? + Duration::from_hours(24) * u32::from(is_day))
-}
-
-/// To the microsecond, so that [`parse`] gives the same moment back.
-pub fn exact(moment: Timestamp) -> String {
-    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(moment.0)).to_string()
+    Ok(Timestamp(parse(text)?.0 + Timestamp::DAY * u64::from(is_day)))
 }
 
 fn split_offset(text: &str) -> Option<(&str, &str, Duration)> {

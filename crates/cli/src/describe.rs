@@ -42,10 +42,7 @@ pub fn action(committee: &Committee, transfer: &Transfer) -> Vec<String> {
             }
         },
         Ok(Action::Hold { terms }) => {
-            let expiry = humantime::format_rfc3339_seconds(
-                std::time::UNIX_EPOCH
-                    + std::time::Duration::from_micros(terms.expiry.0.min(1 << 57)),
-            );
+            let expiry = humantime::format_rfc3339_seconds(terms.expiry.system_time());
             let mut lines =
                 Vec::from_iter(terms.legs.iter().map(|&it| format!("hold {}", leg(it))));
             lines.push(format!("{} may settle it until {expiry}", terms.resolver));

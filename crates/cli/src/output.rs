@@ -4,15 +4,11 @@ use std::error::Error;
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::{OutboxError, ReadError};
 use tidewater_protocol::{Outcome, Timestamp};
-
-/// The last moment that RFC 3339 can name.
-const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
 
 const UNREACHABLE: &str = "too few validators answer; `tidewater status` shows which are up. \
     If all that are known have left, give a present one with --seed";
@@ -114,7 +110,7 @@ pub fn note(text: impl Display) {
 }
 
 pub fn date(timestamp: Timestamp) -> impl Display {
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(timestamp.0).min(LAST_DATE))
+    humantime::format_rfc3339_millis(timestamp.system_time())
 }
 
 pub fn outcome(outcome: Outcome) -> String {

@@ -8,9 +8,8 @@ use blake3::IncrementCounter;
 use blake3::platform::Platform;
 use tidewater_protocol::Digest;
 
-use crate::PAGE_BYTES;
+use crate::pages::PAGE;
 
-const PAGE: usize = PAGE_BYTES as usize;
 pub(crate) const LANES: usize = 16;
 /// The standard's key for plain hashing, and its flags.
 const KEY: [u32; 8] = [

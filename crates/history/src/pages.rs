@@ -20,8 +20,8 @@ use crate::{FileId, FileKind, page_hashes};
 
 /// The size of a page. Every file is a whole number of them.
 pub const PAGE_BYTES: u64 = 4_096;
-const PAGE: usize = PAGE_BYTES as usize;
-const HASH_BYTES: usize = size_of::<Digest>();
+pub(crate) const PAGE: usize = PAGE_BYTES as usize;
+pub(crate) const HASH_BYTES: usize = size_of::<Digest>();
 const HASHES_PER_PAGE: u64 = (PAGE / HASH_BYTES) as u64;
 
 /// New pages are hashed while the processor's cache has them, and in numbers that fill its lanes.

@@ -5,8 +5,6 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Currency, Policy, Rejection, Signatory, Timestamp, WalletId};
 
-const DAY_MICROSECONDS: u64 = 86_400_000_000;
-
 /// A bit for each of a policy's keys that has signed.
 pub(crate) type Approvals = u8;
 
@@ -36,13 +34,13 @@ impl PolicyState {
     }
 
     pub fn spent_today(&self, currency: Currency, now: Timestamp) -> u64 {
-        let place = self.place_of(currency).filter(|_| self.day == now.0 / DAY_MICROSECONDS);
+        let place = self.place_of(currency).filter(|_| self.day == now.0 / Timestamp::DAY);
         place.map_or(0, |place| self.spent[place])
     }
 
     /// Counts `amount` against today's limit, if that covers it.
     pub fn spend(&mut self, currency: Currency, amount: u64, now: Timestamp) -> Option<()> {
-        let (place, day) = (self.place_of(currency)?, now.0 / DAY_MICROSECONDS);
+        let (place, day) = (self.place_of(currency)?, now.0 / Timestamp::DAY);
         if self.day != day {
             (self.day, self.spent) = (day, Default::default());
         }

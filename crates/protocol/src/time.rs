@@ -13,6 +13,22 @@ use serde::{Deserialize, Serialize};
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
+    /// How many of its units make a second.
+    pub const SECOND: u64 = 1_000_000;
+    /// How many make a day.
+    pub const DAY: u64 = 86_400 * Self::SECOND;
+
+    /// As RFC 3339, to the microsecond.
+    pub fn rfc3339(self) -> String {
+        humantime::format_rfc3339_micros(self.system_time()).to_string()
+    }
+
+    /// For printing. A peer may name any time, so it ends where RFC 3339 does, with the year 9999.
+    pub fn system_time(self) -> SystemTime {
+        const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
+        UNIX_EPOCH + Duration::from_micros(self.0).min(LAST_DATE)
+    }
+
     /// The time between the two, whichever is earlier.
     pub fn gap(self, other: Self) -> Duration {
         Duration::from_micros(self.0.abs_diff(other.0))
@@ -71,6 +87,11 @@ macro_rules! arithmetic {
             /// Later than any other: the wake-up time of something with nothing to do.
             pub const NEVER: Self = Self(u64::MAX);
 
+            /// The earliest time that is later.
+            pub fn next(self) -> Self {
+                Self(self.0.saturating_add(1))
+            }
+
             /// The time that has passed since `earlier`, or zero if it is not earlier.
             pub fn since(self, earlier: Self) -> Duration {
                 Duration::from_micros(self.0.saturating_sub(earlier.0))
@@ -106,7 +127,7 @@ impl From<SystemTime> for Timestamp {
 
 impl std::fmt::Display for Timestamp {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}.{:06}", self.0 / 1_000_000, self.0 % 1_000_000)
+        write!(formatter, "{}.{:06}", self.0 / Self::SECOND, self.0 % Self::SECOND)
     }
 }
 

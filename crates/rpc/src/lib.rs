@@ -34,6 +34,8 @@ pub const MAX_TRANSFERS_PER_REQUEST: usize = 1024;
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The most records in a page of the log, and the most positions that one call can ask for.
 pub const MAX_PAGE_RECORDS: usize = 1024;
+/// The most in a page of debits. An account's debits may lie far apart, and no timer ends their page.
+pub const MAX_DEBIT_RECORDS: usize = 200;
 /// The most ids in one look-up. So many fit in a URL.
 pub const MAX_LOOKED_UP_IDS: usize = 100;
 /// The most wallets in one survey.

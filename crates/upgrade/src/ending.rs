@@ -4,7 +4,6 @@
 //! amendment, the declarations of readiness, and the handover. So the history passes any audit.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tidewater_node::ValidatorKeys;
 use tidewater_protocol::{
@@ -70,7 +69,7 @@ impl Keys<'_> {
         if !wait.is_zero() {
             return Err(Error::TooSoon(wait.as_secs() + 1));
         }
-        let timestamp = (head.timestamp + Duration::from_micros(1)).max(governance.lasts_until());
+        let timestamp = head.timestamp.next().max(governance.lasts_until());
         let amendment = governance.draft(vec![Change::RaiseVersion(NEWEST_VERSION)], timestamp);
         let (network, configuration) = (committee.network(), committee.configuration());
         let ready = Ready { subject: amendment.hash(network), is_history_whole: true };

@@ -41,9 +41,8 @@ use self::quota::{Quota, Stock};
 use crate::error::CallError;
 use crate::{ApiConfig, ClientId, Limits};
 
-const CALL_WAIT: Duration = Duration::from_millis(200);
-/// How long a client with too many transfers in flight is asked to wait.
-const IN_FLIGHT_WAIT: Duration = Duration::from_millis(200);
+/// How long a client with too many calls, transfers or bytes in flight is asked to wait.
+pub(crate) const ROOM_WAIT: Duration = Duration::from_millis(200);
 /// The calls that each stranger is sure of: a stream, and a read beside it. Each needs a connection,
 /// so the limit on connections bounds them all.
 const SURE_CALLS: usize = 2;
@@ -269,7 +268,7 @@ impl Account {
     pub fn begin_call(self: Arc<Self>) -> Result<Arc<Call>, CallError> {
         let sure = self.sure_calls.clone().try_acquire_owned().ok();
         if !self.take_from(self.quotas_of_call(sure.is_some()), Stock::Calls, 1) {
-            return Err(CallError::OverLimit(CALL_WAIT));
+            return Err(CallError::HOLDS_TOO_MUCH);
         }
         Ok(Arc::new(Call { account: self, sure, life: watch::Sender::new(()) }))
     }
@@ -348,7 +347,7 @@ impl Call {
             quota.make_room(account, Stock::TransfersInFlight, count)
         };
         let (granted, refused) = weights.split_at(quotas.iter().fold(allowed, room));
-        let mut wait = if granted.len() < allowed { IN_FLIGHT_WAIT } else { Duration::ZERO };
+        let mut wait = if granted.len() < allowed { ROOM_WAIT } else { Duration::ZERO };
         for (quota, kept) in quotas.iter_mut().zip(kept) {
             quota.transfers.take(granted.iter().sum());
             quota.change(account, |held| held[Stock::TransfersInFlight as usize] += granted.len());

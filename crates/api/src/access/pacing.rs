@@ -7,13 +7,10 @@ use std::sync::Arc;
 
 use axum::body::{Body, BodyDataStream, Bytes};
 use futures_util::{TryStreamExt, stream};
-use tidewater_rpc::MAX_REQUEST_BYTES;
 use tower::BoxError;
 
 use super::{Call, Holding, units_for_bytes};
-
-/// The most that a decoder keeps of one request.
-const MAX_KEPT_BYTES: usize = 2 * MAX_REQUEST_BYTES + (64 << 10);
+use crate::http::MAX_BODY_BYTES;
 
 /// Passes each piece of `body` on only when its sender owes nothing.
 pub(super) fn paced(body: Body, call: Arc<Call>, is_grpc: bool) -> Body {
@@ -41,10 +38,10 @@ impl Pacer {
             None => self.messages.begun_bytes,
         };
         let largest_bytes = self.messages.begun_bytes.max(complete_bytes);
-        let kept_bytes = (2 * largest_bytes).min(MAX_KEPT_BYTES);
+        let kept_bytes = (2 * largest_bytes).min(MAX_BODY_BYTES);
         self.buffer.grow_to(kept_bytes).map_err(tonic::Status::from)?;
         self.call.overhead_paid().await;
-        self.call.charge_overhead(units_for_bytes(complete_bytes.min(MAX_KEPT_BYTES)));
+        self.call.charge_overhead(units_for_bytes(complete_bytes.min(MAX_BODY_BYTES)));
         Ok(piece)
     }
 }

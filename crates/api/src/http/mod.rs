@@ -18,6 +18,7 @@ use utoipa::openapi::security::{ApiKey, ApiKeyValue, Http, HttpAuthScheme, Secur
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::submit::MAX_BODY_BYTES;
 use crate::error::CallError;
 
 #[derive(utoipa::OpenApi)]

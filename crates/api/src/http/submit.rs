@@ -21,8 +21,8 @@ use crate::error::CallError;
 use crate::service::Service;
 use crate::session::Session;
 
-/// Hexadecimal doubles the bytes; the rest is room for JSON's punctuation.
-const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES + (64 << 10);
+/// Hexadecimal doubles the bytes; the rest is room for JSON's punctuation. No decoder keeps more.
+pub(crate) const MAX_BODY_BYTES: usize = 2 * MAX_REQUEST_BYTES + (64 << 10);
 const MAX_DISCARDED_BYTES: usize = 16 * MAX_BODY_BYTES;
 const DEFAULT_WAIT_MS: u64 = 10_000;
 const LONGEST_WAIT_MS: u64 = 60_000;

@@ -15,12 +15,13 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::{
     BalanceAnswer, BalanceQuery, BlockPage, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup,
-    MAX_LOOKED_UP_IDS, MAX_PAGE_RECORDS, NodeStatus, Reason, SettingsAnswer, SettingsQuery,
-    StatementPage, StatementQuery,
+    MAX_DEBIT_RECORDS, MAX_LOOKED_UP_IDS, MAX_PAGE_RECORDS, NodeStatus, Reason, SettingsAnswer,
+    SettingsQuery, StatementPage, StatementQuery,
 };
 
 pub(crate) use self::surveys::Lists;
 use crate::access::{Call, Holding};
+use crate::config::ANSWER_BYTES;
 use crate::error::CallError;
 use crate::permission::{Permission, Subject};
 use crate::session::Session;
@@ -28,11 +29,7 @@ use crate::{Backend, Caller, Unavailable};
 
 const DEFAULT_PAGE_RECORDS: usize = 100;
 const GOVERNANCE_BYTES_PER_READ: usize = 16 << 10;
-/// An account's debits may lie far apart, and no timer ends their page.
-const MAX_DEBIT_RECORDS: usize = 200;
 const MAX_PAGE_BYTES: usize = 1 << 20;
-/// About what a record with its receipt takes in memory, beside its transfer.
-const RECORD_BYTES: usize = 1 << 10;
 /// A page of handovers ends once it is this large. Even as JSON it stays under gRPC's usual 4 MB.
 const FULL_HANDOVER_PAGE_BYTES: usize = 256 << 10;
 /// Where they lie far apart, the time that they take is charged on top.
@@ -90,7 +87,7 @@ impl Service {
 
     /// Counts room for so many answers as the client's memory.
     pub fn hold_answers(&self, count: usize) -> Result<Holding, CallError> {
-        self.call.hold(count * RECORD_BYTES)
+        self.call.hold(count * ANSWER_BYTES)
     }
 
     /// Writes out an answer that can be large, on a thread that the client pays for.
@@ -124,7 +121,7 @@ impl Service {
     fn hold_records(&self, records: &[LogRecord]) -> Result<Holding, CallError> {
         let size_of = |it: &LogRecord| {
             let anchor = it.receipt.as_ref().and_then(|it| it.results.anchor.as_deref());
-            RECORD_BYTES + it.transfer.bytes().len() + anchor.map_or(0, codec::encoded_size)
+            ANSWER_BYTES + it.transfer.bytes().len() + anchor.map_or(0, codec::encoded_size)
         };
         self.call.hold(records.iter().map(size_of).sum())
     }
@@ -212,7 +209,7 @@ impl Service {
         while let Some(lookup) = answers.try_next().await? {
             match &lookup {
                 Lookup::Settled(it, _) => {
-                    held.push(self.call.hold(RECORD_BYTES + it.bytes().len())?)
+                    held.push(self.call.hold(ANSWER_BYTES + it.bytes().len())?)
                 }
                 // Each costs a signature.
                 Lookup::Expired(_) => self.call.settle_reads(0, 1),

@@ -4,7 +4,6 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
@@ -27,7 +26,7 @@ use tidewater_storage::{Folder, Identity, Options, Store};
 use tidewater_upgrade::{OldFolder, OldLog, history_to_audit};
 use tokio::runtime::Runtime;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, POLL_INTERVAL};
 use crate::files;
 use crate::output::{Ending, Output};
 
@@ -35,7 +34,6 @@ const BAR: &str = "{wide_bar} block {human_pos} of {human_len}, {msg} transfers,
 const INCOMPLETE: &str = "the audit is incomplete";
 /// A validator that is busy, or limits strangers, is waited for this long for each answer.
 const RETRIES: usize = 120;
-const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// About so many cores check signatures for one that executes.
 const CORES_PER_PART: usize = 4;
 /// By default, the ledgers of all parts but the first take no more memory than this.
@@ -360,7 +358,7 @@ impl Remote {
         for _ in 0..RETRIES {
             match self.runtime.block_on(call()) {
                 Err(error) if error.is_declined_for_now() => {
-                    std::thread::sleep(RETRY_DELAY);
+                    std::thread::sleep(POLL_INTERVAL);
                     // It may have new keys, to which the pass must be bound.
                     _ = self.runtime.block_on(self.validator.status());
                 }

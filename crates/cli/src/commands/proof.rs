@@ -137,7 +137,7 @@ impl Verify {
                 "cannot verify it: it is signed in epoch {epoch}, which has ended, and retired keys \
                  can sign anything; {}ask for a new proof of the same dates",
                 match self.received.and(end) {
-                    Some(end) => format!("it counts only if it came by {}, so ", dates::exact(end)),
+                    Some(end) => format!("it counts only if it came by {}, so ", end.rfc3339()),
                     None => "if you had the file by then, give --received, or else ".into(),
                 }
             ),
@@ -186,20 +186,20 @@ pub fn show(
         }
         Proven::Statement(it) => {
             let (wallet, currency, amount) = (it.wallet, it.rules.currency, it.decimal(it.closing));
-            let at = dates::exact(it.period.end);
+            let at = it.period.end.rfc3339();
             let text = format!("{wallet} had {amount} {currency} at {at}, apart from any holds");
             let value = json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount, "held": null });
             (value, text + "; `balance --holds` shows those")
         }
         Proven::Balance { wallet, currency, amount, held, at, .. } => {
-            let at = dates::exact(at);
+            let at = at.rfc3339();
             let [free, kept] = [amount, held].map(|it| describe::amount(committee, currency, it));
             let [amount, held] = [amount, held].map(|it| decimal(currency, it));
             let value = json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount, "held": held });
             (value, format!("{wallet} had {free} at {at}, and {kept} on hold"))
         }
         Proven::Supply { currency, amount, at, .. } => {
-            let (total, at) = (describe::amount(committee, currency, amount), dates::exact(at));
+            let (total, at) = (describe::amount(committee, currency, amount), at.rfc3339());
             let value =
                 json!({ "currency": currency, "at": at, "supply": decimal(currency, amount) });
             (value, format!("{total} was in circulation at {at}"))

@@ -9,12 +9,12 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_node::{NodeConfig, Stopped, WaitingSigner};
-use tidewater_protocol::{Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready, WalletKey};
+use tidewater_protocol::{Governance, GovernanceEntry, NEWEST_VERSION, Ready, WalletKey};
 use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished};
 
 use super::signer::host_and_port;
 use super::terms;
-use crate::connection::Connection;
+use crate::connection::{Connection, POLL_INTERVAL};
 use crate::output::{self, Ending, Output};
 
 const BAR: &str = "{wide_bar} {msg} {human_pos} of {human_len}, {eta} left";
@@ -24,7 +24,6 @@ const LINE_INTERVAL: Duration = Duration::from_secs(10);
 const SHORT_ROUND: Duration = Duration::from_secs(60);
 /// With a long history, a conversion may take this long although hardly anything is new.
 const LONGEST_IDLE_ROUND: Duration = Duration::from_secs(600);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 const AFTER_A_GAP: &str = "The old program repairs that from its peers, so let it run until its \
     /whole answers. Otherwise the new one fetches the history from its peers after the handover";

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_protocol::{Position, Receipt, Transfer, Verified, WalletId};
+use tidewater_rpc::MAX_PAGE_RECORDS;
 use tokio::sync::oneshot;
 
 use crate::{Client, ReadError};
 
-/// The most that one call takes.
-const POSITIONS_PER_CALL: usize = 1024;
 const CALLS_AT_ONCE: usize = 4;
 
 type Answer = Result<(Transfer, Verified<Receipt>), ReadError>;
@@ -37,7 +36,7 @@ impl Records {
         {
             let mut queue = self.queue.lock();
             queue.waiting.entry(position).or_default().push(sender);
-            if queue.readers < CALLS_AT_ONCE.min(queue.waiting.len().div_ceil(POSITIONS_PER_CALL)) {
+            if queue.readers < CALLS_AT_ONCE.min(queue.waiting.len().div_ceil(MAX_PAGE_RECORDS)) {
                 queue.readers += 1;
                 tokio::spawn(self.clone().read_all());
             }
@@ -53,7 +52,7 @@ impl Records {
                     queue.readers -= 1;
                     return;
                 }
-                std::iter::from_fn(|| queue.waiting.pop_first()).take(POSITIONS_PER_CALL).unzip()
+                std::iter::from_fn(|| queue.waiting.pop_first()).take(MAX_PAGE_RECORDS).unzip()
             };
             let records = self.client.book_records(self.wallet, &positions).await;
             for (index, callers) in callers.into_iter().enumerate() {

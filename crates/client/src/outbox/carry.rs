@@ -17,11 +17,10 @@ use super::used::{CARRIED, Used};
 use super::wallet::Wallet;
 use super::{EarlierOrder, Outbox, OutboxAnswer, OutboxError, Scope};
 use crate::book::blocking;
+use crate::reads::CALLS_AT_ONCE;
 use crate::reads::waits::POLL_INTERVAL;
 use crate::{Search, Signer};
 
-/// So many orders are asked about at once, within a stranger's limits.
-const LOOKUPS_AT_ONCE: usize = 8;
 /// So many of a folder's files are read, and their answers synced, together.
 const FILES_AT_ONCE: usize = 1024;
 /// So many notes are under way at once. A key outside the process gets a few of them at a time.
@@ -166,7 +165,7 @@ impl Outbox {
             Ok::<_, OutboxError>(used.filter(|it| !is_in_book(it)).map(|it| (key, it.id())))
         };
         let orders = unpaid(wallet, orders, |it| it.order.reference()).await?;
-        let answers = stream::iter(orders).map(answer).buffer_unordered(LOOKUPS_AT_ONCE);
+        let answers = stream::iter(orders).map(answer).buffer_unordered(CALLS_AT_ONCE);
         Ok(answers.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 

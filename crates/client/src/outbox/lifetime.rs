@@ -11,7 +11,7 @@ use crate::Client;
 /// They take about 4 MB. An order that was made before these counts as having its caller's deadline.
 const MAX_DEFAULT_DEADLINES: usize = 1 << 18;
 /// An order with less time left has little chance.
-const LEAST_LIFETIME: Duration = Duration::from_secs(1);
+pub(super) const LEAST_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The latest deadlines that a network's clients have chosen themselves. A caller may have chosen any
 /// other for a reason, such as a cut-off.

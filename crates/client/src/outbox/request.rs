@@ -8,6 +8,7 @@ use tidewater_protocol::{
     TransferError, Verified, WalletId,
 };
 
+use super::lifetime::LEAST_LIFETIME;
 use super::search::{Found, Query, tell};
 use super::used::{Used, reason_of};
 use super::wallet::Wallet;
@@ -16,8 +17,6 @@ use crate::{Client, Reason, SubmitError, unsigned};
 
 /// A signer that is too slow for this many orders in a row will be for the next.
 const MAX_SIGNATURES: usize = 4;
-/// An order with less time left has little chance.
-const LEAST_TIME: Duration = Duration::from_secs(1);
 /// An order ends up to this long before a cut-off, at random. Otherwise a repeat could be the very
 /// transfer that was refused before, and get that answer again.
 const CUT_OFF_SPREAD: Duration = Duration::from_millis(100);
@@ -205,7 +204,7 @@ impl<'a> Request<'a> {
     /// Whether to sign again, now that the key is still free.
     async fn is_worth_another(&self, result: &Result<Verified<Receipt>, SubmitError>) -> bool {
         let now = self.outbox.client.now().await;
-        let has_time = self.cut_off.is_none_or(|it| it.since(now) > LEAST_TIME);
+        let has_time = self.cut_off.is_none_or(|it| it.since(now) > LEAST_LIFETIME);
         has_time
             && match result.as_ref().map(|it| reason_of(it)) {
                 Ok(Some(Rejection::StaleBook)) => true,

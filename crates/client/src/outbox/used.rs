@@ -1,17 +1,14 @@
 //! What has used up a key, and whether an order repeats that.
 
-use std::time::Duration;
-
 use tidewater_protocol::{
     Action, Order, Outcome, Receipt, Reference, Rejection, Timestamp, Transfer, TransferId,
     Verified,
 };
 
 use super::{Outbox, OutboxError};
+use crate::reads::waits::BEYOND_ANY_LIFETIME;
 use crate::{Client, FullId, ReadError, Resolution, SubmitError};
 
-/// More than any order's lifetime. A repeat's expiry may be off by as much.
-pub(super) const BEYOND_ANY_LIFETIME: Duration = Duration::from_mins(15);
 /// The memo of [`Outbox::cancel`].
 pub(super) const CANCELLED: &[u8] = b"cancelled";
 /// How the memo of a note begins that stands for an older transfer. Its id follows.
@@ -174,7 +171,8 @@ fn repeats(first: &Transfer, mut action: Action, deadline: Timestamp, memo: &[u8
     {
         let [life, first_life] =
             [terms.expiry.since(deadline), firsts.expiry.since(first.deadline())];
-        let gap = Duration::from_micros(terms.expiry.0.abs_diff(firsts.expiry.0));
+        let gap = terms.expiry.gap(firsts.expiry);
+        // A repeat's expiry may be off by as much as an order lives.
         if gap.min(life.abs_diff(first_life)) <= BEYOND_ANY_LIFETIME {
             terms.expiry = firsts.expiry;
         }

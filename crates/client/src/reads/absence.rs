@@ -1,16 +1,12 @@
 //! The reads that can say "there is no such thing". Silence and validators that lag prove nothing, so
 //! each such answer rests on f+1 signatures. Without them it is [`ReadError::NotKnown`].
 
-use std::time::Duration;
-
 use tidewater_protocol::{
     Currency, CurrencyRules, Receipt, Timestamp, Transfer, TransferId, Verified, WalletId,
 };
 
+use super::waits::BEYOND_ANY_LIFETIME;
 use crate::{Client, ReadError, Resolution};
-
-/// No network takes a deadline that is so far ahead.
-const BEYOND_ANY_DEADLINE: Duration = Duration::from_mins(15);
 
 /// Shows that a transfer is not in the log, and is not on its way there.
 #[derive(Debug)]
@@ -26,7 +22,7 @@ impl Client {
             match self.lookup(id).await? {
                 Resolution::Settled(transfer, receipt) => Ok(Ok((transfer, receipt))),
                 Resolution::Pending
-                    if id.deadline() <= self.confirm_present().await? + BEYOND_ANY_DEADLINE =>
+                    if id.deadline() <= self.confirm_present().await? + BEYOND_ANY_LIFETIME =>
                 {
                     Err(ReadError::Unconfirmed)
                 }

@@ -10,12 +10,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{Balance, Currency, Height, Timestamp, WalletId};
 use tidewater_rpc::BalanceQuery;
 
+use super::CALLS_AT_ONCE;
 use super::accounts::confirm_figure;
 use crate::transport::roster::Roster;
 use crate::{Client, ReadError};
-
-/// So many blocks are asked about at once, within a stranger's limits.
-const AT_ONCE: usize = 8;
 
 impl Client {
     /// Whether the log has a block of this height and timestamp, by the signatures of f+1 validators.
@@ -29,7 +27,7 @@ impl Client {
         let present = self.confirmed_balance(WalletId::NOBODY, self.any_currency()?);
         let Balance { height, timestamp, .. } = present.await?.statement;
         let answers = stream::iter(all).map(|block| self.leads_to(block, (height, timestamp)));
-        answers.buffer_unordered(AT_ONCE).try_all(std::future::ready).await
+        answers.buffer_unordered(CALLS_AT_ONCE).try_all(std::future::ready).await
     }
 
     /// The same for one, given the block of any statement that has just been confirmed.

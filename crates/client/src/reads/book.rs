@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use tidewater_protocol::{
     BookEntry, BookStatus, Currency, Head, Height, Outcome, Position, Timestamp, Transfer, WalletId,
 };
-use tidewater_rpc::{BookEntriesQuery, BookQuery, LogRecord, Origin, RecordsQuery, StatementQuery};
+use tidewater_rpc::{
+    BookEntriesQuery, BookQuery, LogRecord, MAX_DEBIT_RECORDS, Origin, RecordsQuery, StatementQuery,
+};
 
 use super::Start;
 use super::accounts::{check_age, confirm};
@@ -16,9 +18,6 @@ use crate::error::expect;
 use crate::transport::connection::with_retries;
 use crate::transport::roster::Roster;
 use crate::{Client, ReadError, Validator};
-
-/// The most that a page of a statement has.
-const PAGE_DEBITS: u64 = 200;
 
 type Account = (WalletId, Currency);
 
@@ -147,8 +146,11 @@ impl Client {
             let (mut entries, mut left, mut cursor) = (Vec::new(), count, Some(*positions.end()));
             while left > 0 {
                 expect(cursor.is_some(), "a debit was left out")?;
-                let newest =
-                    StatementQuery::newest(wallet, currency, left.min(PAGE_DEBITS) as usize);
+                let newest = StatementQuery::newest(
+                    wallet,
+                    currency,
+                    left.min(MAX_DEBIT_RECORDS as u64) as usize,
+                );
                 let query = StatementQuery { cursor, proofs: true, debits: true, ..newest };
                 let page = with_retries(|| validator.statement(query)).await?;
                 let are_within = page.records.iter().all(|it| positions.contains(&it.position));

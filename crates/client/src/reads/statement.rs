@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 use std::ops::Range;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
 use tidewater_protocol::{
@@ -176,7 +176,7 @@ impl AccountStatement {
 
     fn balance_row(&self, time: Timestamp, balance: i128, memo: &str) -> Row {
         Row {
-            time: date(time),
+            time: time.rfc3339(),
             balance: self.decimal(balance),
             memo: memo.into(),
             ..Row::default()
@@ -185,7 +185,7 @@ impl AccountStatement {
 
     fn rows(&self, lines: &[StatementLine]) -> impl Iterator<Item = Row> {
         lines.iter().map(|line @ StatementLine { record, counterparty, amount, balance }| Row {
-            time: date(record.date()),
+            time: record.date().rfc3339(),
             position: Some(record.position.0),
             id: Some(record.transfer.id()),
             reference: record.reference_text().unwrap_or_default(),
@@ -250,8 +250,8 @@ impl Serialize for AccountStatement {
         let document = Document {
             wallet: self.wallet,
             currency: self.rules.currency,
-            since: date(self.period.start),
-            until: date(self.period.end),
+            since: self.period.start.rfc3339(),
+            until: self.period.end.rfc3339(),
             height: self.height.0,
             opening: self.decimal(self.opening),
             closing: self.decimal(self.closing),
@@ -268,7 +268,7 @@ impl Serialize for AccountStatement {
 pub(crate) fn proven_until(latest: &Balance) -> Timestamp {
     let now = Timestamp::from(SystemTime::now());
     let is_ahead = latest.date() > now + MOST_AHEAD;
-    if is_ahead { now - MOST_AHEAD } else { latest.date() + Duration::from_micros(1) }
+    if is_ahead { now - MOST_AHEAD } else { latest.date().next() }
 }
 
 /// Each debit and credit of the account, with its counterparty.
@@ -284,10 +284,6 @@ fn sides(
             debit.into_iter().chain((leg.to == wallet).then_some((record, leg.from, amount)))
         })
     })
-}
-
-fn date(time: Timestamp) -> String {
-    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
 }
 
 /// The text with a `'` before whatever a spreadsheet would run as a formula. One that splits rows at

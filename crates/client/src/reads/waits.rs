@@ -18,3 +18,5 @@ pub(crate) const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 pub(crate) const LATEST_ANSWER: Duration = Duration::from_secs(60);
 /// A follower that has learned nothing for so long says why.
 pub(crate) const LONG_SILENCE: Duration = Duration::from_secs(15);
+/// No network takes a deadline that is so far ahead.
+pub(crate) const BEYOND_ANY_LIFETIME: Duration = Duration::from_mins(15);

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tidewater_protocol::{Action, Order, Timestamp, Transfer};
 
-const SECOND_MICROSECONDS: u64 = 1_000_000;
 /// Lives that differ by so many seconds are written alike. An outbox tells those apart.
 const MARKS: u64 = 4_000;
 const FIRST_MARK: u64 = 995_001;
@@ -18,8 +17,7 @@ const SAME_LIFE: Duration = Duration::from_secs(2);
 pub fn expiry(now: Timestamp, life: Duration) -> Timestamp {
     let (earliest, mark) = ((now + life).0, FIRST_MARK + life.as_secs() % MARKS);
     Timestamp(
-        earliest
-            + (mark + SECOND_MICROSECONDS - earliest % SECOND_MICROSECONDS) % SECOND_MICROSECONDS,
+        earliest + (mark + Timestamp::SECOND - earliest % Timestamp::SECOND) % Timestamp::SECOND,
     )
 }
 
@@ -30,7 +28,7 @@ pub fn is_repeat(wanted: &Order, stored: &Transfer) -> bool {
     else {
         return true;
     };
-    let [mark, first_mark] = [terms.expiry, first.expiry].map(|it| it.0 % SECOND_MICROSECONDS);
+    let [mark, first_mark] = [terms.expiry, first.expiry].map(|it| it.0 % Timestamp::SECOND);
     // An SDK's hold has a mark only by chance.
     let gap = terms.expiry.since(wanted.deadline).abs_diff(first.expiry.since(stored.deadline()));
     let shortfall =

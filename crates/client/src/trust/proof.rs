@@ -4,7 +4,6 @@
 //! worked out anew from those, so no field can be edited to show a false one.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
@@ -257,7 +256,7 @@ impl Movements {
             Some(it @ Self { since, .. }) => {
                 Ok((since, it.verify(closing, &(since..since), epochs)?))
             }
-            None => Ok((closing.date() + Duration::from_micros(1), Vec::new())),
+            None => Ok((closing.date().next(), Vec::new())),
         }
     }
 
@@ -269,8 +268,7 @@ impl Movements {
         period: &Range<Timestamp>,
         epochs: &Epochs,
     ) -> Result<Vec<LogRecord>, ProofError> {
-        let is_covered =
-            period.start <= period.end && period.end <= closing.date() + Duration::from_micros(1);
+        let is_covered = period.start <= period.end && period.end <= closing.date().next();
         fits(is_covered, "the period does not end by the closing balance")?;
         let (mut height, mut count) = (Height(0), 0);
         if let Some(signed) = &self.opening {

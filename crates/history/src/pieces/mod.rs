@@ -22,6 +22,7 @@ pub(crate) use self::object::Object;
 pub use self::object::{name, root_of};
 pub use self::stripe::{Slice, SliceRequest, Stripe};
 
-const PAGE: usize = crate::PAGE_BYTES as usize;
+use crate::pages::PAGE;
+
 /// The chunk's bytes in one row.
 const ROW_BYTES: u64 = (tidewater_protocol::PIECES_NEEDED * PAGE) as u64;

@@ -12,9 +12,9 @@ use tidewater_storage::Error;
 use super::code::column_of;
 use super::stripe::{PIECE_LEVELS, climb, node_over, row_levels};
 use super::{PAGE, ROW_BYTES, Slice, Stripe};
+use crate::pages::HASH_BYTES;
 use crate::{FileId, GROUP_CUTS};
 
-const HASH_BYTES: usize = size_of::<Digest>();
 /// A check reads about 4 MB at a time.
 const RECORDS_AT_ONCE: usize = 64;
 

@@ -1,7 +1,7 @@
 //! What this validator can truly say of its copy of the log. `/whole` and the metrics say the same.
 
 use std::fmt;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use tidewater_protocol::{CutNumber, Now, Timestamp};
 
@@ -47,9 +47,7 @@ impl Wholeness {
 
 impl fmt::Display for Wholeness {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let date = |time: &Timestamp| {
-            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(time.0))
-        };
+        let date = |time: &Timestamp| humantime::format_rfc3339_seconds(time.system_time());
         match self {
             Self::Whole(since) => {
                 write!(formatter, "whole: all read or written since {}", date(since))

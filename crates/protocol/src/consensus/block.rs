@@ -369,8 +369,7 @@ impl Vote {
     pub fn root(committee: &Committee) -> Self {
         // L5: a leader can try any number of last blocks, and force a handover every few minutes.
         // So an epoch's draws follow from nothing but the day on which it begins.
-        const DAY_US: u64 = 24 * 60 * 60 * 1_000_000;
-        let draw = (committee.root_timestamp().0 / DAY_US) << u32::BITS;
+        let draw = (committee.root_timestamp().0 / Timestamp::DAY) << u32::BITS;
         Self {
             block: committee.root(),
             timestamp: committee.root_timestamp(),

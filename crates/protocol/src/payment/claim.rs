@@ -11,7 +11,6 @@ use crate::{
     Action, Configuration, Governance, Leg, Parameters, Signatory, Timestamp, Transfer, WalletId,
 };
 
-const SECOND_MICROSECONDS: u64 = 1_000_000;
 /// A clock of milliseconds never gives this fraction, nor does rounding to the end of a second.
 const CLAIMING_MICROSECONDS: u64 = 999_983;
 /// A claim outlasts the limit on deadlines by this much. One reading of a statement therefore serves
@@ -22,9 +21,8 @@ impl Timestamp {
     /// The latest deadline up to this time with which a payment claims its reference for its first
     /// `payers` signers. With 0 it names none.
     pub fn claiming(self, payers: usize) -> Self {
-        let (fraction, sign) =
-            (self.0 % SECOND_MICROSECONDS, CLAIMING_MICROSECONDS + payers as u64);
-        Self(self.0.saturating_sub((fraction + SECOND_MICROSECONDS - sign) % SECOND_MICROSECONDS))
+        let (fraction, sign) = (self.0 % Self::SECOND, CLAIMING_MICROSECONDS + payers as u64);
+        Self(self.0.saturating_sub((fraction + Self::SECOND - sign) % Self::SECOND))
     }
 
     /// The latest deadline up to this time with which it claims nothing.
@@ -34,7 +32,7 @@ impl Timestamp {
 
     /// How many payers a payment with this deadline names, if it is a deadline that claims.
     pub fn payer_count(self) -> Option<usize> {
-        let count = (self.0 % SECOND_MICROSECONDS).checked_sub(CLAIMING_MICROSECONDS)?;
+        let count = (self.0 % Self::SECOND).checked_sub(CLAIMING_MICROSECONDS)?;
         usize::try_from(count).ok().filter(|&count| count <= Action::MAX_LEGS)
     }
 }

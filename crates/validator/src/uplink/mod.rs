@@ -228,7 +228,7 @@ impl Uplink {
     ) {
         // Its time names a probe, so no two may have the same.
         let latest = self.probes.back().map_or(self.closed_until, |open| open.0);
-        let sent_at = now.max(latest + Duration::from_micros(1));
+        let sent_at = now.max(latest.next());
         self.probes.push_back((sent_at, round));
         let probe = Message::Uplink(UplinkMessage::Probe(sent_at));
         // A lone member has only its guest to echo it.
