@@ -49,15 +49,9 @@ impl From<Ending> for ExitCode {
 }
 
 /// The context of a failure that says nothing about a reference, which an earlier run may have paid.
-#[derive(Debug)]
+#[derive(Debug, derive_more::Display)]
+#[display("the outcome is not known; correct this, and run the same command again")]
 pub struct MayBePaid;
-
-impl Display for MayBePaid {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter
-            .write_str("the outcome is not known; correct this, and run the same command again")
-    }
-}
 
 #[derive(Clone, Copy)]
 pub struct Output {

@@ -8,8 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 /// Microseconds since the Unix epoch. Arithmetic saturates, since a peer may name any time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Display)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[display("{}.{:06}", _0 / Self::SECOND, _0 % Self::SECOND)]
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
@@ -122,12 +123,6 @@ arithmetic!(Uptime);
 impl From<SystemTime> for Timestamp {
     fn from(time: SystemTime) -> Self {
         Self(microseconds(time.duration_since(UNIX_EPOCH).unwrap_or_default()))
-    }
-}
-
-impl std::fmt::Display for Timestamp {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}.{:06}", self.0 / Self::SECOND, self.0 % Self::SECOND)
     }
 }
 

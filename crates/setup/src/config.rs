@@ -6,6 +6,7 @@ use std::num::{NonZeroU8, NonZeroU32};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use smart_default::SmartDefault;
 use tidewater_api::ApiConfig;
 use tidewater_archive::ArchiveConfig;
 
@@ -13,16 +14,20 @@ use crate::Date;
 use crate::files::{FileError, InFile, parse_file, write_file};
 
 /// One validator's settings. Each has a default, and `comments.toml` explains each.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeConfig {
     /// The network's genesis file.
+    #[default("genesis.json".into())]
     pub genesis: PathBuf,
     /// The opening balances that genesis names.
+    #[default("opening-balances.bin".into())]
     pub opening_balances: PathBuf,
     /// This validator's key file.
+    #[default("validator.key".into())]
     pub keys: PathBuf,
     /// The folder for all that this validator stores.
+    #[default("data".into())]
     pub data: PathBuf,
     /// The mark from before the validator had a signer, if it is not beside the key file.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -68,12 +73,14 @@ pub enum SignerConfig {
 }
 
 /// The `[peers]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct PeersConfig {
     /// Where other validators connect.
+    #[default((Ipv4Addr::UNSPECIFIED, 7401).into())]
     pub listen: SocketAddr,
     /// The TCP congestion control to ask for. Empty keeps the system's.
+    #[default("bbr")]
     pub congestion_control: String,
     /// The peer addresses of some members, from which to learn of handovers if no known one answers.
     pub seeds: Vec<String>,
@@ -82,10 +89,11 @@ pub struct PeersConfig {
 }
 
 /// The `[admin]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct AdminConfig {
     /// Where the operator's endpoints listen.
+    #[default((Ipv4Addr::LOCALHOST, 7402).into())]
     pub listen: SocketAddr,
     /// Whether look-ups and turns take a login. Left out, they do, unless this port, the API and
     /// every member are on loopback, and `api.open_reads` is left out too.
@@ -103,35 +111,39 @@ pub struct ScrubConfig {
 }
 
 /// The `[resources]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct Resources {
     /// How many cores to plan threads for. Zero means an even share of the machine's.
     pub cores: usize,
     /// How many validators share the machine.
+    #[default(1)]
     pub validators_on_machine: usize,
     /// The bound on the process's memory. Zero means what every queue takes at its full size.
     pub memory_mib: u64,
 }
 
 /// The `[snapshots]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct SnapshotsConfig {
     /// Older files have it. It has no effect, because the log decides when a checkpoint is taken.
     #[serde(skip_serializing)]
     pub interval_mb: Option<u32>,
     /// How far ahead peers' checkpoints must be for this validator to join from one.
+    #[default(60)]
     pub join_lead_s: u32,
 }
 
 /// The `[log]` table.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct LogConfig {
     /// How lines look.
+    #[default(LogFormat::Text)]
     pub format: LogFormat,
     /// Which lines appear, in the syntax of `RUST_LOG`, which overrides it.
+    #[default("info")]
     pub filter: String,
 }
 
@@ -145,59 +157,12 @@ pub enum LogFormat {
     Json,
 }
 
-impl Default for NodeConfig {
-    fn default() -> Self {
-        Self {
-            genesis: "genesis.json".into(),
-            opening_balances: "opening-balances.bin".into(),
-            keys: "validator.key".into(),
-            data: "data".into(),
-            mark: None,
-            trusted_handovers: None,
-            confirmed_date: None,
-            is_alone: false,
-            signer: None,
-            peers: PeersConfig::default(),
-            api: ApiConfig::default(),
-            admin: AdminConfig::default(),
-            archive: ArchiveConfig::default(),
-            scrub: ScrubConfig::default(),
-            resources: Resources::default(),
-            snapshots: SnapshotsConfig::default(),
-            log: LogConfig::default(),
-        }
-    }
-}
-
-impl Default for PeersConfig {
-    fn default() -> Self {
-        Self {
-            listen: (Ipv4Addr::UNSPECIFIED, 7401).into(),
-            congestion_control: "bbr".into(),
-            seeds: Vec::new(),
-            addresses: BTreeMap::new(),
-        }
-    }
-}
-
-impl Default for AdminConfig {
-    fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 7402).into(), login: None }
-    }
-}
-
 impl Default for ScrubConfig {
     fn default() -> Self {
         let max_age_s = tidewater_storage::Options::default().max_scrub_age.as_secs() as u32;
         let settings = NonZeroU32::new(max_age_s).zip(NonZeroU8::new(4));
         let (max_age_s, readers) = settings.expect("they are not zero");
         Self { max_age_s, readers }
-    }
-}
-
-impl Default for Resources {
-    fn default() -> Self {
-        Self { cores: 0, validators_on_machine: 1, memory_mib: 0 }
     }
 }
 
@@ -209,18 +174,6 @@ impl Resources {
             0 => available as f64 / self.validators_on_machine.max(1) as f64,
             cores => cores as f64,
         }
-    }
-}
-
-impl Default for SnapshotsConfig {
-    fn default() -> Self {
-        Self { interval_mb: None, join_lead_s: 60 }
-    }
-}
-
-impl Default for LogConfig {
-    fn default() -> Self {
-        Self { format: LogFormat::Text, filter: "info".into() }
     }
 }
 

@@ -1,6 +1,5 @@
 //! Runs old blocks through a new replica, with the calls of a validator that is catching up.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -19,19 +18,12 @@ const GROUP_BYTES: usize = 16 << 20;
 const GROUP_WRITES: usize = 4096;
 
 /// The first block that cannot be replayed, although the old program had come further.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Display)]
+#[display(
+    "this member's history has a gap: block {_0} or one of its batches cannot be read, in the data \
+     folder or in the archive"
+)]
 pub struct Gap(pub Height);
-
-impl fmt::Display for Gap {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "this member's history has a gap: block {} or one of its batches cannot be read, \
-             in the data folder or in the archive",
-            self.0
-        )
-    }
-}
 
 /// A block that waits for its group to be written, with what the old program made of it.
 struct Due {

@@ -21,7 +21,7 @@ const BULK_TAGS: [([u8; 2], Lane); 3] =
     [(PUSH_TAGS, Lane::Batches), ([0, 5], Lane::Repair), ([0, 6], Lane::Batches)];
 
 /// One message between validators. Its sender is known from the link that it came by.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::From)]
 pub enum Message {
     /// About batches.
     Dissemination(dissemination::Message),
@@ -205,42 +205,6 @@ impl Message {
             Self::History(HistoryMessage::Staying(_)) => "staying",
             Self::History(HistoryMessage::Reply(_)) => "snapshot",
         }
-    }
-}
-
-impl From<CatchUpMessage> for Message {
-    fn from(message: CatchUpMessage) -> Self {
-        Self::CatchUp(message)
-    }
-}
-
-impl From<HandoverMessage> for Message {
-    fn from(message: HandoverMessage) -> Self {
-        Self::Handover(message)
-    }
-}
-
-impl From<HistoryMessage> for Message {
-    fn from(message: HistoryMessage) -> Self {
-        Self::History(message)
-    }
-}
-
-impl From<ReadIndexMessage> for Message {
-    fn from(message: ReadIndexMessage) -> Self {
-        Self::ReadIndex(message)
-    }
-}
-
-impl From<ResultsMessage> for Message {
-    fn from(message: ResultsMessage) -> Self {
-        Self::Results(message)
-    }
-}
-
-impl From<SealMessage> for Message {
-    fn from(message: SealMessage) -> Self {
-        Self::Seal(message)
     }
 }
 

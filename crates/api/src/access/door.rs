@@ -199,16 +199,12 @@ fn counted(body: Body, call: Arc<Call>, kept: Kept) -> Body {
     Body::new(StreamBody::new(frames))
 }
 
+#[derive(derive_more::AsRef)]
 struct Unsent {
+    #[as_ref([u8])]
     bytes: Box<[u8]>,
     _holding: Holding,
     _call: Arc<Call>,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }
 
 #[cfg(test)]

@@ -25,10 +25,7 @@ pub(super) struct Owner {
 /// A book that is not open yet is shown as it would open.
 #[utoipa::path(
     get, path = "/v1/wallets/{wallet}/book", tag = "wallets", params(Owner, SettingsOptions),
-    responses(
-        (status = OK, description = "The head, the count and their height", body = json::Book),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "The head, the count and their height", body = json::Book)),
 )]
 pub(super) async fn book(
     Extension(service): Extension<Service>,
@@ -61,10 +58,7 @@ pub(super) struct EntriesOptions {
 /// Pages go from the book's end towards its beginning. Give either `height` or `position`.
 #[utoipa::path(
     get, path = "/v1/wallets/{wallet}/book/entries", tag = "wallets", params(Owner, EntriesOptions),
-    responses(
-        (status = OK, description = "The last entries before `end`", body = json::BookPage),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "The last entries before `end`", body = json::BookPage)),
 )]
 pub(super) async fn entries(
     Extension(service): Extension<Service>,
@@ -97,10 +91,7 @@ pub(super) struct RecordsOptions {
 /// Read transfers that a wallet has signed, by their positions.
 #[utoipa::path(
     get, path = "/v1/wallets/{wallet}/records", tag = "wallets", params(Owner, RecordsOptions),
-    responses(
-        (status = OK, description = "The first few that were asked for", body = json::Page),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "The first few that were asked for", body = json::Page)),
 )]
 pub(super) async fn records(
     Extension(service): Extension<Service>,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_protocol::{CertifiedHandover, Epoch};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{json, schema};
+use super::schema;
 use crate::error::CallError;
 use crate::service::Service;
 
@@ -34,10 +34,7 @@ pub(super) struct Handovers {
 /// page is empty, and believe other answers only if the newest committee has signed them.
 #[utoipa::path(
     get, path = "/v1/handovers", tag = "validator", params(HandoverOptions),
-    responses(
-        (status = OK, description = "One page", body = Handovers),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "One page", body = Handovers)),
 )]
 pub(super) async fn handovers(
     Extension(service): Extension<Service>,

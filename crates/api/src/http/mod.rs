@@ -15,6 +15,7 @@ use axum::{Router, routing};
 use bytes::Bytes;
 use tidewater_protocol::Pass;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -54,6 +55,12 @@ fn declared() -> (Router, utoipa::openapi::OpenApi) {
             .routes(routes!(reads::genesis))
             .routes(routes!(handovers::handovers))
             .split_for_parts();
+    let problem = Content::new(Some(Ref::from_schema_name("Problem")));
+    let failure = ResponseBuilder::new().description("The call failed");
+    let failure = failure.content("application/json", problem).build();
+    for read in document.paths.paths.values_mut().flat_map(|path| &mut path.get) {
+        read.responses.responses.insert("default".into(), failure.clone().into());
+    }
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     let pass = SecurityScheme::ApiKey(ApiKey::Header(ApiKeyValue::new(Pass::HEADER)));
     let components = document.components.get_or_insert_default();

@@ -31,10 +31,7 @@ pub(super) type InQuery<T> = Result<Query<T>, QueryRejection>;
 #[utoipa::path(
     get, path = "/v1/transfers/{id}", tag = "transfers",
     params(("id" = String, Path, description = "32 bytes")),
-    responses(
-        (status = OK, description = "Where it stands", body = json::Answer),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "Where it stands", body = json::Answer)),
 )]
 pub(super) async fn transfer(
     Extension(service): Extension<Service>,
@@ -55,10 +52,7 @@ pub(super) struct Ids {
 /// Look many transfers up by their ids.
 #[utoipa::path(
     get, path = "/v1/lookups", tag = "transfers", params(Ids),
-    responses(
-        (status = OK, description = "Where each stands", body = Answers),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "Where each stands", body = Answers)),
 )]
 pub(super) async fn transfers(
     Extension(service): Extension<Service>,
@@ -115,10 +109,7 @@ pub(super) struct BalanceOptions {
 #[utoipa::path(
     get, path = "/v1/wallets/{wallet}/{currency}/balance", tag = "wallets",
     params(Account, BalanceOptions),
-    responses(
-        (status = OK, description = "The balance and its height", body = json::Balance),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "The balance and its height", body = json::Balance)),
 )]
 pub(super) async fn balance(
     Extension(service): Extension<Service>,
@@ -158,10 +149,7 @@ pub(super) struct SettingsOptions {
 #[utoipa::path(
     get, path = "/v1/wallets/{wallet}/{currency}/settings", tag = "wallets",
     params(Account, SettingsOptions),
-    responses(
-        (status = OK, description = "The settings and their height", body = json::Settings),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "The settings and their height", body = json::Settings)),
 )]
 pub(super) async fn settings(
     Extension(service): Extension<Service>,
@@ -178,10 +166,7 @@ pub(super) async fn settings(
 #[utoipa::path(
     get, path = "/v1/holds/{id}", tag = "transfers",
     params(("id" = String, Path, description = "Of the order that placed it"), SettingsOptions),
-    responses(
-        (status = OK, description = "Whether it is open, and at which height", body = json::Hold),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "Whether it is open, and at which height", body = json::Hold)),
 )]
 pub(super) async fn hold(
     Extension(service): Extension<Service>,
@@ -217,10 +202,7 @@ pub(super) struct StatementOptions {
 #[utoipa::path(
     get, path = "/v1/wallets/{wallet}/{currency}/statement", tag = "wallets",
     params(Account, StatementOptions),
-    responses(
-        (status = OK, description = "One page", body = json::Page),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "One page", body = json::Page)),
 )]
 pub(super) async fn statement(
     Extension(service): Extension<Service>,
@@ -252,10 +234,7 @@ pub(super) struct LogOptions {
 /// Read the log by position.
 #[utoipa::path(
     get, path = "/v1/log", tag = "log", params(LogOptions),
-    responses(
-        (status = OK, description = "One page, empty at the log's end", body = json::Page),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "One page, empty at the log's end", body = json::Page)),
 )]
 pub(super) async fn log(
     Extension(service): Extension<Service>,
@@ -296,7 +275,6 @@ pub(super) struct FollowOptions {
             status = OK, description = "One record a line",
             body = json::Record, content_type = "application/x-ndjson",
         ),
-        (status = "default", description = "The call failed", body = json::Problem),
     ),
 )]
 pub(super) async fn follow(
@@ -331,10 +309,7 @@ fn lines(page: Vec<LogRecord>) -> Vec<u8> {
 /// Read how far this validator has come.
 #[utoipa::path(
     get, path = "/v1/status", tag = "validator",
-    responses(
-        (status = OK, description = "Its status", body = schema::NodeStatus),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "Its status", body = schema::NodeStatus)),
 )]
 pub(super) async fn status(Extension(service): Extension<Service>) -> Reply<NodeStatus> {
     Ok(Json(service.status()?))
@@ -345,10 +320,7 @@ pub(super) async fn status(Extension(service): Extension<Service>) -> Reply<Node
 /// This is one validator's word. Believe what f+1 of them say alike.
 #[utoipa::path(
     get, path = "/v1/governance", tag = "validator",
-    responses(
-        (status = OK, description = "As in docs/governance.md", body = Object),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "As in docs/governance.md", body = Object)),
 )]
 pub(super) async fn governance(
     Extension(service): Extension<Service>,
@@ -363,10 +335,7 @@ pub(super) async fn governance(
 /// source that you trust before you use it.
 #[utoipa::path(
     get, path = "/v1/genesis", tag = "validator",
-    responses(
-        (status = OK, description = "The file, as in docs/spec/formats.md", body = Object),
-        (status = "default", description = "The call failed", body = json::Problem),
-    ),
+    responses((status = OK, description = "The file, as in docs/spec/formats.md", body = Object)),
 )]
 pub(super) async fn genesis(Extension(service): Extension<Service>) -> Result<Response, CallError> {
     service.genesis(|genesis| Json(genesis).into_response()).await

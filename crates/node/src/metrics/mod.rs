@@ -5,12 +5,14 @@ mod recent;
 mod threads;
 mod trace;
 
+use std::f64::consts::SQRT_2;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use smart_default::SmartDefault;
 use tidewater_api::Reason;
 use tidewater_protocol::{Block, Timestamp, ValidatorIndex};
 use tidewater_validator::{Executed, Message, Skipped};
@@ -22,6 +24,7 @@ pub(crate) use self::trace::{Stage, Tracer};
 type Labels<Value, const COUNT: usize> = [(&'static str, Value); COUNT];
 type Timings = Family<Labels<&'static str, 1>, Histogram, fn() -> Histogram>;
 
+#[derive(SmartDefault)]
 pub(crate) struct Metrics {
     pub(crate) submitted: Counter,
     pub(crate) receipts: Counter,
@@ -40,9 +43,18 @@ pub(crate) struct Metrics {
     committed_bytes: Family<Labels<u16, 1>, Counter>,
     junk_bytes: Family<Labels<u16, 1>, Counter>,
     proposed_blocks: Family<Labels<u16, 1>, Counter>,
+    /// From 1 ms to 16 s, in steps of √2.
+    #[default(Timings::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, SQRT_2, 29))))]
     stages: Timings,
+    #[default(Timings::new_with_constructor(coarse))]
     work: Timings,
+    #[default(Timings::new_with_constructor(coarse))]
     work_wait: Timings,
+}
+
+/// From 0.1 ms to 6.5 s, in steps of 4.
+fn coarse() -> Histogram {
+    Histogram::new(exponential_buckets(0.0001, 4.0, 9))
 }
 
 /// Messages in one direction, by kind.
@@ -68,36 +80,6 @@ impl Traffic {
         let labels = [("part", part), ("kind", message.kind())];
         self.messages.get_or_create(&labels).inc_by(copies as u64);
         self.bytes.get_or_create(&labels).inc_by((copies * size_bytes) as u64);
-    }
-}
-
-impl Default for Metrics {
-    fn default() -> Self {
-        // From 1 ms to 16 s in steps of √2, and from 0.1 ms to 6.5 s in steps of 4.
-        let fine = || Histogram::new(exponential_buckets(0.001, std::f64::consts::SQRT_2, 29));
-        let coarse = || Histogram::new(exponential_buckets(0.0001, 4.0, 9));
-        Self {
-            submitted: Counter::default(),
-            receipts: Counter::default(),
-            repairs: Counter::default(),
-            archived_segments: Counter::default(),
-            archive_failures: Counter::default(),
-            dropped_chunks: Counter::default(),
-            coding_failures: Counter::default(),
-            sent: Traffic::default(),
-            received: Traffic::default(),
-            recent: Recent::default(),
-            executed: Counter::default(),
-            skipped: Family::default(),
-            refused: Family::default(),
-            malformed: Family::default(),
-            committed_bytes: Family::default(),
-            junk_bytes: Family::default(),
-            proposed_blocks: Family::default(),
-            stages: Timings::new_with_constructor(fine),
-            work: Timings::new_with_constructor(coarse),
-            work_wait: Timings::new_with_constructor(coarse),
-        }
     }
 }
 

@@ -15,6 +15,8 @@ use super::threads;
 use crate::parts::Parts;
 use crate::reports::wholeness::Wholeness;
 
+#[derive(derive_more::Debug)]
+#[debug("Readings")]
 pub(crate) struct Readings(pub(crate) Arc<Parts>);
 
 /// A metric's type, name and help.
@@ -213,12 +215,6 @@ impl Readings {
         page.write((Counter, "thread_cpu_seconds", "Time on a core."), running)?;
         let waiting = by_thread.map(|(labels, it)| (labels, it.waiting.as_secs_f64()));
         page.write((Counter, "thread_starved_seconds", "Time spent waiting for a core."), waiting)
-    }
-}
-
-impl fmt::Debug for Readings {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Readings")
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::Serialize;
+use smart_default::SmartDefault;
 use tidewater_protocol::{Block, Height, Timestamp, ValidatorIndex, Vote};
 use tidewater_validator::{Executed, Tip};
 
@@ -18,7 +19,9 @@ const SECONDS_KEPT: u64 = 180;
 const SECONDS_UNFINISHED: u64 = 2;
 const BLOCKS_KEPT: usize = 24;
 
+#[derive(SmartDefault)]
 pub(crate) struct Recent {
+    #[default(Instant::now())]
     started: Instant,
     past: Mutex<Past>,
     /// Apart from the rest, so that the links' threads never hold up the core.
@@ -55,12 +58,6 @@ pub(crate) struct BlockSummary {
     proposer: ValidatorIndex,
     transfers: u64,
     size_bytes: u64,
-}
-
-impl Default for Recent {
-    fn default() -> Self {
-        Self { started: Instant::now(), past: Mutex::default(), reached: Mutex::default() }
-    }
 }
 
 impl Recent {

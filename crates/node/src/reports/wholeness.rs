@@ -11,16 +11,23 @@ use crate::parts::Parts;
 const MOST_RUNS: usize = 20;
 
 /// The answer of `/whole`.
+#[derive(derive_more::Display)]
 pub(crate) enum Wholeness {
     /// Every block and batch has been read or written since then. Of later damage nothing is known (W15).
+    #[display("whole: all read or written since {}", date(_0))]
     Whole(Timestamp),
     /// The same, but that is too long ago.
+    #[display("unread: some history may not have been read since {}", date(_0))]
     Unread(Timestamp),
     /// No member supplies the chunks of these cuts (W21). An archive that is away supplies none either.
+    #[display("lost or out of reach: no member supplies cuts {}", runs(_0))]
     Lost(Vec<CutNumber>),
+    #[display("archiving: {_0}")]
     Archiving(&'static str),
+    #[display("catching up")]
     CatchingUp,
     /// So many blocks are left.
+    #[display("refilling: {_0} blocks left")]
     Refilling(u64),
 }
 
@@ -45,28 +52,8 @@ impl Wholeness {
     }
 }
 
-impl fmt::Display for Wholeness {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let date = |time: &Timestamp| humantime::format_rfc3339_seconds(time.system_time());
-        match self {
-            Self::Whole(since) => {
-                write!(formatter, "whole: all read or written since {}", date(since))
-            }
-            Self::Unread(since) => {
-                write!(
-                    formatter,
-                    "unread: some history may not have been read since {}",
-                    date(since)
-                )
-            }
-            Self::Lost(cuts) => {
-                write!(formatter, "lost or out of reach: no member supplies cuts {}", runs(cuts))
-            }
-            Self::Archiving(obstacle) => write!(formatter, "archiving: {obstacle}"),
-            Self::CatchingUp => formatter.write_str("catching up"),
-            Self::Refilling(blocks) => write!(formatter, "refilling: {blocks} blocks left"),
-        }
-    }
+fn date(time: &Timestamp) -> impl fmt::Display {
+    humantime::format_rfc3339_seconds(time.system_time())
 }
 
 /// When the ledger's clock can have shown `time`. While that is ahead, it runs at half speed (T2).

@@ -5,7 +5,6 @@
 //! validator's key. That is Galindo and Garcia's identity-based signature. So any pass can be bound, and
 //! an HSM signs once for all validators.
 
-use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,7 +18,8 @@ use crate::{Digest, NetworkId, Pass, PassError, PublicKey, ValidatorPublicKey, c
 const TAG: &[u8] = b"tidewater bound pass";
 
 /// Lets whoever holds it read at one validator.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize, derive_more::Display)]
+#[display("{}", hex::encode(codec::encode(self)))]
 pub struct BoundPass {
     /// Its signature has the response in place of its second half.
     pub pass: Pass,
@@ -75,12 +75,6 @@ impl FromStr for BoundPass {
 
     fn from_str(text: &str) -> Result<Self, PassError> {
         codec::decode(&hex::decode(text.trim()).map_err(|_| PassError)?).map_err(|_| PassError)
-    }
-}
-
-impl fmt::Display for BoundPass {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(codec::encode(self)))
     }
 }
 

@@ -35,7 +35,8 @@ impl Document for Terms {
 }
 
 /// Lets whoever holds it read, until its expiry. It can move no money.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, derive_more::Display)]
+#[display("{}", hex::encode(codec::encode(self)))]
 pub struct Pass {
     terms: Terms,
     pub(crate) approval: Approval,
@@ -96,12 +97,6 @@ impl FromStr for Pass {
 
     fn from_str(text: &str) -> Result<Self, PassError> {
         codec::decode(&hex::decode(text.trim()).map_err(|_| PassError)?).map_err(|_| PassError)
-    }
-}
-
-impl fmt::Display for Pass {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(codec::encode(self)))
     }
 }
 

@@ -11,6 +11,8 @@ use crate::{
 };
 
 /// One epoch's checked configuration, in the form that the protocol uses.
+#[derive(derive_more::Debug)]
+#[debug("Committee({} on {network:?})", self.size())]
 pub struct Committee {
     genesis_hash: Digest,
     network: NetworkId,
@@ -222,11 +224,5 @@ impl Committee {
     /// Whether every signature on these transfers is true, whichever epoch's rules admitted them.
     pub fn are_signed(&self, transfers: &[Transfer]) -> bool {
         transfers.is_empty() || self.verifier.verify_transfers(transfers)
-    }
-}
-
-impl std::fmt::Debug for Committee {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "Committee({} on {:?})", self.size(), self.network)
     }
 }

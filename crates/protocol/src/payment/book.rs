@@ -13,8 +13,8 @@ use crate::TransferError::Malformed;
 use crate::codec::{self, byte_string};
 use crate::payment::transfer::field;
 use crate::{
-    Action, Currency, Digest, Height, Kind, NetworkId, Outcome, Position, Reference, Signatory,
-    Statement, Threshold, Timestamp, Transfer, TransferError, WalletId,
+    Action, Currency, Digest, Height, NetworkId, Outcome, Position, Reference, Signatory,
+    Timestamp, Transfer, TransferError, WalletId,
 };
 
 // The bits beside an entry's position.
@@ -163,11 +163,6 @@ pub struct BookStatus {
     pub height: Height,
     /// That block's time.
     pub timestamp: Timestamp,
-}
-
-impl Statement for BookStatus {
-    const KIND: Kind = Kind::BookStatus;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
 }
 
 impl Action {

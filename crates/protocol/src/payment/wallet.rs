@@ -44,7 +44,8 @@ const fn spell(first: u8, middle: u8, last: u8) -> [u8; 32] {
 }
 
 /// A wallet's secret key.
-#[derive(Clone)]
+#[derive(Clone, derive_more::Debug)]
+#[debug("WalletKey({:?})", self.id())]
 pub struct WalletKey(SigningKey);
 
 impl WalletKey {
@@ -90,16 +91,11 @@ impl WalletKey {
     }
 }
 
-impl fmt::Debug for WalletKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "WalletKey({:?})", self.id())
-    }
-}
-
 /// An ISO 4217 currency code: three capital letters.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, derive_more::Debug)]
 #[derive(BorshSerialize, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
+#[debug("{self}")]
 pub struct Currency([u8; 3]);
 
 /// Something that is not a currency code.
@@ -155,11 +151,5 @@ impl From<Currency> for String {
 impl fmt::Display for Currency {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(&String::from(*self))
-    }
-}
-
-impl fmt::Debug for Currency {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
     }
 }

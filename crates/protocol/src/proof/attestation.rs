@@ -1,7 +1,5 @@
 //! What a validator signs, alone, when a client asks. The client gathers f+1.
 
-use std::ops::Deref;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +8,28 @@ use crate::{
     Certified, Committee, Currency, Digest, Epoch, Governance, Height, Kind, Policy, PublicKey,
     Share, Signer, Statement, Threshold, Timestamp, TransferId, WalletId, amount, codec,
 };
+
+/// Each is a fact that every honest validator would report alike, and has the kind of its own name.
+macro_rules! attestations {
+    ($($name:ident),+) => {$(
+        impl Statement for crate::$name {
+            const KIND: Kind = Kind::$name;
+            const THRESHOLD: Threshold = Threshold::OneHonest;
+        }
+    )+};
+}
+
+attestations!(Expired, LatestHeight, LatestGovernance);
+attestations!(
+    Balance,
+    DebitCount,
+    Supply,
+    FreezeStatus,
+    Settings,
+    HoldStatus,
+    BookStatus,
+    SurveyStatus
+);
 
 /// One validator's signature for a client, who may not know yet which epoch has begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,21 +49,14 @@ impl EpochShare {
 }
 
 /// An answer that f+1 validators of one epoch have signed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Deref)]
 pub struct Confirmed<S> {
     /// The signers' epoch.
     pub epoch: Epoch,
     /// The answer and its signatures.
     #[serde(flatten)]
+    #[deref]
     pub certified: Certified<S>,
-}
-
-impl<S> Deref for Confirmed<S> {
-    type Target = Certified<S>;
-
-    fn deref(&self) -> &Certified<S> {
-        &self.certified
-    }
 }
 
 /// "I have executed past this transfer's deadline, I know every transfer in
@@ -53,11 +66,6 @@ impl<S> Deref for Confirmed<S> {
 pub struct Expired {
     /// Which transfer.
     pub id: TransferId,
-}
-
-impl Statement for Expired {
-    const KIND: Kind = Kind::Expired;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
 }
 
 /// "After the block at this height, this wallet held this much."
@@ -85,20 +93,10 @@ pub struct Balance {
 
 dated!(Balance, [wallet, currency, amount, count, height], []);
 
-impl Statement for Balance {
-    const KIND: Kind = Kind::Balance;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
-}
-
 /// "After the block at this height, `count` applied transfers had a leg from this account" (E23).
 /// Its `amount` is always 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct DebitCount(pub Balance);
-
-impl Statement for DebitCount {
-    const KIND: Kind = Kind::DebitCount;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
-}
 
 /// "After I had received this challenge, I made sure that I was up to date, and had this height."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -108,11 +106,6 @@ pub struct LatestHeight {
     pub challenge: Digest,
     /// The last block that the signer had executed.
     pub height: Height,
-}
-
-impl Statement for LatestHeight {
-    const KIND: Kind = Kind::LatestHeight;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
 }
 
 /// "After I had received this challenge, I made sure that I was up to date, and this was in force
@@ -131,11 +124,6 @@ impl LatestGovernance {
     pub fn new(challenge: Digest, state: &Governance) -> Self {
         Self { challenge, state: Digest::sha256(&codec::encode(state)) }
     }
-}
-
-impl Statement for LatestGovernance {
-    const KIND: Kind = Kind::LatestGovernance;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
 }
 
 /// "After the block at this height, this wallet had these settings."
@@ -190,20 +178,10 @@ impl BorshSerialize for Settings {
     }
 }
 
-impl Statement for Settings {
-    const KIND: Kind = Kind::Settings;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
-}
-
 /// "After the block at this height, `amount` of this currency was in circulation." The rest is the
 /// balance of its issuer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
 pub struct Supply(pub Balance);
-
-impl Statement for Supply {
-    const KIND: Kind = Kind::Supply;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
-}
 
 /// "After the block at this height, the account had had `count` freezes and thaws." Its `amount` is 1
 /// if it was frozen, or else 0. That is all that an issuer may read of another's account.
@@ -217,11 +195,6 @@ impl FreezeStatus {
     }
 }
 
-impl Statement for FreezeStatus {
-    const KIND: Kind = Kind::FreezeStatus;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
-}
-
 /// "After the block at this height, this hold was open, or was not."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
 pub struct HoldStatus {
@@ -233,9 +206,4 @@ pub struct HoldStatus {
     pub height: Height,
     /// That block's time.
     pub timestamp: Timestamp,
-}
-
-impl Statement for HoldStatus {
-    const KIND: Kind = Kind::HoldStatus;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
 }

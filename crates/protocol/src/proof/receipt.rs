@@ -1,7 +1,5 @@
 //! What became of a transfer, and the proof of it.
 
-use std::ops::Deref;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -97,11 +95,12 @@ pub enum Basis {
 }
 
 /// "Executing this block gives these results."
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, derive_more::Deref)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ResultsVote {
     /// The block and its results.
     #[serde(flatten)]
+    #[deref]
     pub results: BlockResults,
     /// What the signer knows about the block.
     pub basis: Basis,
@@ -117,15 +116,6 @@ impl Statement for ResultsVote {
             Basis::Committed => Threshold::OneHonest,
             Basis::CommitVoted => Threshold::Quorum,
         }
-    }
-}
-
-/// Once a vote is certified, its basis no longer matters, and most code reads only the results.
-impl Deref for ResultsVote {
-    type Target = BlockResults;
-
-    fn deref(&self) -> &BlockResults {
-        &self.results
     }
 }
 

@@ -2,9 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{
-    Currency, Digest, Head, Height, Kind, Position, Statement, Threshold, Timestamp, WalletId,
-};
+use crate::{Currency, Digest, Head, Height, Position, Timestamp, WalletId};
 
 /// How far a wallet's book and statements have come.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,9 +48,4 @@ impl SurveyStatus {
     pub fn digest_of(summaries: &[WalletSummary]) -> Digest {
         Digest::of("survey", &summaries)
     }
-}
-
-impl Statement for SurveyStatus {
-    const KIND: Kind = Kind::SurveyStatus;
-    const THRESHOLD: Threshold = Threshold::OneHonest;
 }

@@ -1,7 +1,7 @@
 //! The mark of having been checked.
 
 /// A value whose signatures are known to be good. It cannot be decoded from bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, derive_more::Deref)]
 pub struct Verified<T>(T);
 
 impl<T> Verified<T> {
@@ -14,13 +14,5 @@ impl<T> Verified<T> {
     /// The value, no longer marked.
     pub fn into_inner(self) -> T {
         self.0
-    }
-}
-
-impl<T> std::ops::Deref for Verified<T> {
-    type Target = T;
-
-    fn deref(&self) -> &T {
-        &self.0
     }
 }
