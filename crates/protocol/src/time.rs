@@ -186,3 +186,14 @@ macro_rules! dated {
     };
 }
 pub(crate) use dated;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_beyond_the_year_9999_can_be_printed() {
+        assert_eq!(Timestamp(Timestamp::DAY + 1).rfc3339(), "1970-01-02T00:00:00.000001Z");
+        assert_eq!(Timestamp::NEVER.rfc3339(), "9999-12-31T23:59:59.000000Z");
+    }
+}

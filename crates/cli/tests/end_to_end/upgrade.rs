@@ -460,10 +460,10 @@ fn localnet_upgrades_a_network_whose_genesis_has_no_limit_on_accounts() {
 fn a_network_of_an_unreleased_format_is_refused_untouched() {
     let folder = unpack("77cd891-format-2");
     let before = files(&home(&folder, 0, "data"));
-    for command in [format!("upgrade {}", config(0)), format!("node {}", config(0))] {
-        folder.run(&command).assert_fails_with("format 2");
+    for command in ["localnet", &format!("upgrade {}", config(0)), &format!("node {}", config(0))] {
+        folder.run(command).assert_fails_with("format 2");
     }
-    for command in ["localnet", "status", "receipt verify last.json"] {
+    for command in ["status", "receipt verify last.json"] {
         folder.run(command).assert_fails_with("genesis.json");
     }
     assert!(files(&home(&folder, 0, "data")) == before);
