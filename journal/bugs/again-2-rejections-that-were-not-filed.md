@@ -11,7 +11,7 @@
 
 The connector's 409, its `GET` and the results of `pay-file` now say that a loss has undone the rejection. They spoke of "other contents" and "expired".
 
-**Tests.** `test_nor_is_one_that_only_submit_a_look_up_or_pay_file_has_told`, through all three outboxes, `test_nor_does_pay_file_pay_what_its_folder_has_called_rejected`, and `a_rejection_that_a_copy_has_only_looked_up_outlasts_a_loss`.
+**Tests.** `test_an_undone_rejection_that_only_submit_a_look_up_or_pay_file_told_is_not_paid`, through all three outboxes, `test_nor_does_pay_file_pay_what_its_folder_has_called_rejected`, and `a_rejection_that_a_copy_has_only_looked_up_outlasts_a_loss`.
 
 **Cost.** Two synced files for each row that `pay-file` calls rejected, also in a dry run. 3,000 such rows took 3.0 to 5.1 s, where they took 1.3 s. A `GET` of a rejection writes once.
 

@@ -14,4 +14,4 @@ The connector and `pay-file` keep it in their database in the same way. So does 
 
 **Rejected:** keeping the conflicting order's contents, so that only that one is barred. A note in the book can only use up the whole key, so other folders would not know.
 
-**Test.** `test_nor_is_an_order_that_met_a_payment_which_a_loss_has_undone` runs the three SDKs.
+**Test.** `test_an_order_that_met_a_payment_which_a_loss_has_undone_is_not_paid` runs the three SDKs.

@@ -12,7 +12,7 @@
 **Hollow blocks** now take a fifth of a core at most, by the earlier timings. We ran no such flood. A charge by measured time lost on paper: on a crowded machine it would throttle an honest leader.
 
 **A statement** waited 60 s for each page of the last validator, since an honest one's waits look like a liar's. But honest waits were long only by [known-35](known-35-a-strangers-slow-statement.md), and a validator whose archive is down reads from its peers.
-Now, once all but f have failed, a statement ends after 4 s without a verified record. `test_nor_how_long_a_failing_statement_takes` was marked. Rust and Java have `the_last_validator_is_waited_for_only_while_it_brings_records`.
+Now, once all but f have failed, a statement ends after 4 s without a verified record. `test_one_liar_does_not_choose_how_long_a_failing_statement_takes` was marked. Rust and Java have `the_last_validator_is_waited_for_only_while_it_brings_records`.
 A liar that sends true records slowly is still read to the end, since nobody else can give them.
 
 **Cost.** A read now fails if most validators fail it and the only sound ones are over their limit. The caller may repeat it. An audit reads one more page of each file of a checkpoint.

@@ -11,6 +11,6 @@ No offline rule can do better: a handover does not say that it follows a loss, a
 
 **Fix.** With `--received`, `verify` asks f+1 validators whether the log has its blocks. It asks for each, since a prover could put an undone receipt under a true closing balance. Without an answer it exits with 1.
 
-**Tests.** `a_kept_proof_counts_only_if_the_log_still_has_each_of_its_blocks` and `test_no_date_saves_a_proof_that_a_loss_has_undone`. `test_nor_if_an_amendment_has_ended_that_epoch` has lost its mark.
+**Tests.** `a_kept_proof_counts_only_if_the_log_still_has_each_of_its_blocks` and `test_no_date_saves_a_proof_that_a_loss_has_undone`. `test_no_date_saves_an_undone_proof_if_an_amendment_has_ended_its_epoch` has lost its mark.
 
 **Cost.** `--received` needs the network, and one read for each block in the proof. The validators learn those heights. Without it, a proof of the present epoch verifies offline as before.

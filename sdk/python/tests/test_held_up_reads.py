@@ -40,6 +40,6 @@ def test_one_liar_does_not_choose_how_long_a_failing_read_takes(localnet):
     assert wait_for_the_liar_s(localnet, "balance") < WAIT_S, "it waited as long as the liar asked"
 
 
-def test_nor_how_long_a_failing_statement_takes(localnet):
+def test_one_liar_does_not_choose_how_long_a_failing_statement_takes(localnet):
     waited_s = wait_for_the_liar_s(localnet, "statement")
     assert waited_s < WAIT_S, "it waited as long as the liar asked"

@@ -230,7 +230,7 @@ def test_a_transfer_of_another_network_is_not_called_expired(localnet: Localnet)
         Outbox(client, folder).submit(order, lambda _: pytest.fail("a second order is signed"))
 
 
-def test_nor_is_an_id_that_may_be_another_networks(localnet: Localnet) -> None:
+def test_an_id_that_may_be_another_networks_is_not_called_expired(localnet: Localnet) -> None:
     client = localnet.client()
     own = signed(client, localnet.alice, localnet.bob, 1, -60)
     foreign = replace(own.order, network=bytes(16)).signed_by().id

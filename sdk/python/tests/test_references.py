@@ -259,7 +259,7 @@ def test_a_rejection_that_a_loss_has_undone_is_not_paid(start):
         for_each_sdk(localnet, after)
 
 
-def test_nor_is_an_order_that_met_a_payment_which_a_loss_has_undone(start):
+def test_an_order_that_met_a_payment_which_a_loss_has_undone_is_not_paid(start):
     def before(payer):
         assert [payer.pay("K", 100), payer.pay("K", 200)] == ["applied", "referenceinuse"]
         assert payer.pay("K", 100) == "applied"
@@ -286,7 +286,7 @@ def sign_only(payer, name):
     return json.loads(payer.localnet.run(*f"--json {words} --reference {name} --sign-only".split()))
 
 
-def test_nor_is_one_that_only_submit_a_look_up_or_pay_file_has_told(start):
+def test_an_undone_rejection_that_only_submit_a_look_up_or_pay_file_told_is_not_paid(start):
     def before(payer):
         outbox = f"--outbox {payer.sdk}"
         assert exit_code(localnet, f"submit {sign_only(payer, 'SENT')['bytes']} {outbox}") == 3
@@ -361,7 +361,7 @@ def test_no_date_saves_a_proof_that_a_loss_has_undone(start):
     assert verify_an_undone_proof(start, wait) == 1
 
 
-def test_nor_if_an_amendment_has_ended_that_epoch(start):
+def test_no_date_saves_an_undone_proof_if_an_amendment_has_ended_its_epoch(start):
     def change(localnet):
         amend(localnet, "change", "--set", "max_deadline_ahead_ms=61000")
 
