@@ -65,6 +65,11 @@ impl Output {
         Ok(writeln!(io::stdout(), "{line}")?)
     }
 
+    /// Prints the one result of a command that has succeeded.
+    pub fn done(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<Ending> {
+        self.show(value, text).map(|()| Ending::Success)
+    }
+
     /// Prints what only a person needs.
     pub fn say(self, text: impl Display) -> anyhow::Result<()> {
         Ok(if self.json { Ok(()) } else { writeln!(io::stdout(), "{text}") }?)

@@ -44,8 +44,7 @@ impl Account {
         text.extend((held > 0).then(|| format!("\n{} more is on hold", amount(held))));
         let mut value = json!(*proof);
         value["held"] = held.to_string().into();
-        output.show(&value, text)?;
-        Ok(Ending::Success)
+        output.done(&value, text)
     }
 }
 
@@ -150,8 +149,7 @@ pub fn show_statement(
             text += &format!("\n\n{title}:\n{}", output::table(&rows));
         }
     }
-    output.show(statement, text)?;
-    Ok(Ending::Success)
+    output.done(statement, text)
 }
 
 fn row(statement: &AccountStatement, line: &StatementLine) -> [String; 7] {

@@ -310,7 +310,7 @@ fn report(
                     );
                 }
             }
-            return output.show(&value, text).map(|()| Ending::Success);
+            return output.done(&value, text);
         }
         Err(error) => error,
     };

@@ -29,7 +29,6 @@ impl Credential {
             "Give the client this token. It is stored nowhere:\n\n    {token}\n\n\
              Add this to node.toml, and restart the validator:\n\n{settings}"
         );
-        output.show(&json!({ "token": token, "settings": settings }), text.trim_end())?;
-        Ok(Ending::Success)
+        output.done(&json!({ "token": token, "settings": settings }), text.trim_end())
     }
 }

@@ -45,8 +45,7 @@ impl Holds {
             text += &format!(" Older holds have {} of that: use --since.", amount(older));
         }
         let records = Vec::from_iter(holds.into_iter().map(|it| json::Record::from(it.record)));
-        output.show(&json!({ "held": held.to_string(), "holds": records }), text)?;
-        Ok(Ending::Success)
+        output.done(&json!({ "held": held.to_string(), "holds": records }), text)
     }
 }
 
@@ -93,8 +92,7 @@ impl HoldStatus {
         }
         let (hold, ending) = (json::Record::from(hold.record), ending.map(json::Record::from));
         let value = json!({ "state": state, "hold": hold, "ending": ending });
-        output.show(&value, output::table(&table))?;
-        Ok(Ending::Success)
+        output.done(&value, output::table(&table))
     }
 }
 

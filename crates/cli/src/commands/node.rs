@@ -93,7 +93,6 @@ impl AcceptLoss {
             "Start this validator. Once {members} has shown it what it holds, it signs in epoch {epoch} \
              as if it had forgotten nothing."
         );
-        output.show(&json!({ "epoch": epoch }), text)?;
-        Ok(Ending::Success)
+        output.done(&json!({ "epoch": epoch }), text)
     }
 }

@@ -82,7 +82,6 @@ impl Pass {
                 pass.bound_to(network, member.public_key).to_string()
             }
         };
-        output.show(&json!({ "pass": pass, "expiry": output::date(expiry).to_string() }), &pass)?;
-        Ok(Ending::Success)
+        output.done(&json!({ "pass": pass, "expiry": output::date(expiry).to_string() }), &pass)
     }
 }

@@ -206,6 +206,5 @@ pub fn show(
         }
     };
     value["height"] = height.0.into();
-    output.show(&value, format!("{text}\nThat counts the log up to block {height}."))?;
-    Ok(Ending::Success)
+    output.done(&value, format!("{text}\nThat counts the log up to block {height}."))
 }

@@ -32,6 +32,6 @@ impl ReplaceArchive {
         );
         let text = "At its next start the validator uses the archive that it finds. It checks all \
                     history, and fetches from its peers what is lacking.";
-        output.show(&json!({ "status": "replaced" }), text).map(|()| Ending::Success)
+        output.done(&json!({ "status": "replaced" }), text)
     }
 }

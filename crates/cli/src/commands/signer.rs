@@ -70,8 +70,8 @@ impl Signer {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         if let Some(Command::GiveUpMark { dir }) = &self.command {
             Marks::open(dir, &Keys::read(dir)?)?.give_up()?;
-            output.show(&json!({ "signer": dir }), "The mark is lost now. Start the signer.")?;
-            return Ok(Ending::Success);
+            return output
+                .done(&json!({ "signer": dir }), "The mark is lost now. Start the signer.");
         }
         if let Some(Command::SetUp { config, address, dir, missed_handover, before_handover }) =
             self.command
@@ -99,8 +99,7 @@ impl Signer {
                 ),
                 false => format!("Only the signer at {address} has the voting key now."),
             };
-            output.show(&json!({ "signer": has_made_folder.then_some(dir) }), text)?;
-            return Ok(Ending::Success);
+            return output.done(&json!({ "signer": has_made_folder.then_some(dir) }), text);
         }
         if self.exit_with_stdin {
             exit_with_stdin(0);

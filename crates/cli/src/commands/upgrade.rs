@@ -57,7 +57,7 @@ impl Upgrade {
         let conversion = if self.declare_ready { catch_up(round)? } else { round()?.0 };
         let Some(conversion) = conversion else {
             let text = format!("{} holds nothing of an earlier format.", config.data.display());
-            return output.show(&json!({ "old": false }), text).map(|()| Ending::Success);
+            return output.done(&json!({ "old": false }), text);
         };
         let declares = self.declare_ready && !conversion.has_handover();
         if declares {

@@ -88,8 +88,7 @@ impl Wallet {
                     }
                     None => wallet_file::create(&file, wallet)?,
                 };
-                output.show(&file.signatory(), file.key.id())?;
-                Ok(Ending::Success)
+                output.done(&file.signatory(), file.key.id())
             }
             Self::Show { file } => show(&wallet_file::read(&file)?, output),
             Self::Settings(account) => settings(account, output).await,
@@ -107,8 +106,7 @@ impl Wallet {
 }
 
 fn show(file: &KeyFile, output: Output) -> anyhow::Result<Ending> {
-    output.show(&file.signatory(), file.wallet)?;
-    Ok(Ending::Success)
+    output.done(&file.signatory(), file.wallet)
 }
 
 async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
@@ -123,8 +121,8 @@ async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
             "frozen  {}\nAn issuer's pass shows no more.",
             if frozen { "yes" } else { "no" }
         );
-        output.show(&json!({ "wallet": wallet, "currency": currency, "frozen": frozen }), text)?;
-        return Ok(Ending::Success);
+        return output
+            .done(&json!({ "wallet": wallet, "currency": currency, "frozen": frozen }), text);
     }
     let proof = proof?;
     let (it, committee) = (&proof.statement, &client.network().committee());
@@ -153,8 +151,7 @@ async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
         ("verified", format!("at block {}, by {} validators", it.height, proof.signers.len())),
     ]);
     let rows = Vec::from_iter(rows.into_iter().map(|(name, value)| [name.into(), value]));
-    output.show(&*proof, output::table(&rows))?;
-    Ok(Ending::Success)
+    output.done(&*proof, output::table(&rows))
 }
 
 #[derive(Args)]

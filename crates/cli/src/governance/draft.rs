@@ -271,6 +271,5 @@ fn write(
     files::create_json(path, &proposal, files::PUBLIC)?;
     let text = proposal.text(Some(governance.configuration()));
     let value = json!({ "file": path, "hash": proposal.hash() });
-    output.show(&value, format!("{text}\nWritten to {}", path.display()))?;
-    Ok(Ending::Success)
+    output.done(&value, format!("{text}\nWritten to {}", path.display()))
 }

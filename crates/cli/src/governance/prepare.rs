@@ -89,7 +89,6 @@ impl NewCurrency {
             Ed25519Signature(key.signature(&rules.message(self.genesis.read()?.network()))?);
         let listing = Listing { rules, consent };
         files::create_json(&self.out, &listing, files::PUBLIC)?;
-        output.show(&listing, format!("Send {} to the members.", self.out.display()))?;
-        Ok(Ending::Success)
+        output.done(&listing, format!("Send {} to the members.", self.out.display()))
     }
 }

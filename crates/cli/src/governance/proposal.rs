@@ -128,8 +128,7 @@ impl Sign {
         let file = SignatureFile { proposal: hash, key: key.id(), signature };
         files::create_json(&self.out, &file, files::PUBLIC)?;
         let (text, out) = (proposal.text(None), self.out.display());
-        output.show(&file, format!("{text}\nSigned with {}, in {out}", file.key))?;
-        Ok(Ending::Success)
+        output.done(&file, format!("{text}\nSigned with {}, in {out}", file.key))
     }
 }
 

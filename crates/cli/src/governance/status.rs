@@ -36,8 +36,7 @@ impl Status {
             parts.push(format!("{}.", Reason::Upgrading));
         }
         parts.extend(coded_history(&governance));
-        output.show(&governance, parts.join("\n\n"))?;
-        Ok(Ending::Success)
+        output.done(&governance, parts.join("\n\n"))
     }
 }
 

@@ -115,8 +115,7 @@ impl Show {
             "signed": signed.iter().map(|it| &it.name).collect::<Vec<_>>(),
             "problem": problem,
         });
-        output.show(&value, lines.join("\n"))?;
-        Ok(Ending::Success)
+        output.done(&value, lines.join("\n"))
     }
 }
 
@@ -180,9 +179,8 @@ impl Wait {
                 && has_first_block(&client, &governance).await
             {
                 let epoch = governance.epoch();
-                output
-                    .show(&json!({ "epoch": epoch }), format!("In force. The epoch is {epoch}."))?;
-                return Ok(Ending::Success);
+                return output
+                    .done(&json!({ "epoch": epoch }), format!("In force. The epoch is {epoch}."));
             }
             polls += 1;
             if polls == POLLS_BEFORE_HINT {

@@ -127,7 +127,7 @@ pub struct Member {
 pub enum GenesisError {
     /// It is not a genesis file at all.
     #[error("not a genesis file: {0}")]
-    Syntax(#[from] serde_json::Error),
+    Syntax(serde_json::Error),
     /// It breaks a rule.
     #[error("invalid genesis: {0}")]
     Invalid(String),
@@ -136,7 +136,7 @@ pub enum GenesisError {
 impl Genesis {
     /// Reads a genesis file. [`Self::committee`] checks it.
     pub fn from_json(text: &str) -> Result<Self, GenesisError> {
-        Ok(serde_json::from_str(text)?)
+        serde_json::from_str(text).map_err(GenesisError::Syntax)
     }
 
     /// Writes a genesis file.
