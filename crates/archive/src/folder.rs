@@ -12,7 +12,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -79,6 +79,19 @@ impl Objects for Folder {
             }
             draft = self.caller.call(timeout, blocking(move || draft.append(&part)))?;
         }
+    }
+
+    fn link(&self, name: &str, file: &Path) -> io::Result<()> {
+        let file = file.to_owned();
+        let link = self.enter(name, move |root, name| {
+            let (folder, last_part) = name.rsplit_once('/').ok_or(io::ErrorKind::InvalidInput)?;
+            let folder = make_folders(&root, folder.split('/'))?;
+            rustix::fs::linkat(rustix::fs::CWD, &file, &folder, last_part, AtFlags::empty())?;
+            // The file's count of names has changed too.
+            open(&folder, last_part)?.sync_all()?;
+            folder.sync_all()
+        });
+        self.caller.call(patience_for(0), link)
     }
 
     fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {

@@ -28,7 +28,6 @@ mod read_ahead;
 mod record;
 mod run;
 mod shelf;
-mod sums;
 mod table;
 
 pub use archive::{

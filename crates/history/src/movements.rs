@@ -1,8 +1,7 @@
 //! Which accounts each entry of one cut has moved, and which books the cut added to:
 //! the stuff of [`Signposts`](crate::Signposts).
 
-use borsh::BorshDeserialize;
-use tidewater_ledger::{BookNumber, Line};
+use tidewater_ledger::BookNumber;
 use tidewater_protocol::{
     Batch, BlockResults, Currency, Height, Leg, Outcome, Position, Timestamp, WalletId,
 };
@@ -69,10 +68,12 @@ impl Movements {
 
     /// Adds the next batch.
     pub fn add_batch(&mut self, batch: &Batch, record: &BatchRecord) {
-        let mut lines = &record.lines[..];
-        for transfer in batch.views() {
-            let outcome = Line::deserialize(&mut lines).ok().and_then(|it| it.outcome());
-            outcome.into_iter().for_each(|outcome| self.add_entry(outcome, transfer.legs()));
+        let mut unapplied = record.unapplied.iter().peekable();
+        for (number, transfer) in (0..).zip(batch.views()) {
+            match unapplied.next_if(|it| it.0 == number) {
+                Some(&(_, has_entry)) => self.entry_count += u64::from(has_entry),
+                None => self.add_entry(Outcome::Applied, transfer.legs()),
+            }
         }
     }
 

@@ -304,23 +304,21 @@ impl Pages {
         Some(pages.collect::<Option<Vec<_>>>()?.concat().into())
     }
 
+    fn steps(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let end = self.id.size_bytes.max(1);
+        (0..end)
+            .step_by(STEP_BYTES as usize)
+            .map(move |it| it..end.min(it.saturating_add(STEP_BYTES)))
+    }
+
     /// The whole file in order, a few megabytes at a time. Each part is whole pages.
     pub fn parts(&self) -> impl Iterator<Item = Result<Bytes, Error>> {
-        let end = self.id.size_bytes.max(1);
-        let starts = (0..end).step_by(STEP_BYTES as usize);
-        starts.map(move |start| {
-            give_way_before(start);
-            self.read(start..end.min(start.saturating_add(STEP_BYTES)))
-        })
+        self.steps().map(|range| self.read(range))
     }
 
     /// The same with many requests at once, for a distant store.
     pub(crate) fn parts_in_waves(&self) -> impl Iterator<Item = Result<Bytes, Error>> {
-        let end = self.id.size_bytes.max(1);
-        let starts = (0..end).step_by(STEP_BYTES as usize);
-        crate::in_waves(starts, move |&start| {
-            self.read(start..end.min(start.saturating_add(STEP_BYTES)))
-        })
+        crate::in_waves(self.steps(), |range| self.read(range.clone()))
     }
 
     /// The same file, read whole. Reading it again costs no hashing, and seldom a copy.
@@ -343,6 +341,13 @@ impl Pages {
     /// Reads the whole file.
     pub fn check(&self) -> Result<(), Error> {
         self.parts().try_for_each(|part| part.map(drop))
+    }
+
+    /// Reads its first `head_bytes`, and a page of every few megabytes. That finds a file that is lost, cut
+    /// short or written to the wrong place, but seldom a single bad sector.
+    pub fn sample(&self, head_bytes: u64) -> Result<(), Error> {
+        self.read(0..head_bytes.min(self.id.size_bytes))?;
+        self.steps().try_for_each(|range| self.read(range.end - 1..range.end).map(drop))
     }
 
     /// A part of the file for a peer, who needs nothing else to check it.
@@ -370,12 +375,5 @@ impl Excerpt {
         let (own, above) = bytes.split_at(span.size_bytes().min(bytes.len()));
         span.parents().map_or(Ok(()), |parents| Self::check(parents, above))?;
         span.check(own, above)
-    }
-}
-
-/// A pass over a file pauses between its parts, if its thread [spreads](tidewater_scheduler::spread) its work.
-pub(crate) fn give_way_before(start: u64) {
-    if start > 0 {
-        tidewater_scheduler::give_way();
     }
 }

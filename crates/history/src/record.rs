@@ -28,6 +28,8 @@ pub struct BatchRecord {
     groups: Vec<(Digest, u32, u32)>,
     /// Encoded and back to back, which takes a fifth of the memory.
     pub(crate) lines: Vec<u8>,
+    /// The transfers that were not applied, ascending: each one's number, and whether it has an entry.
+    pub(crate) unapplied: Vec<(u32, bool)>,
 }
 
 /// A batch's lines as they are stored.
@@ -36,6 +38,7 @@ pub struct EncodedLines {
     bytes: Vec<u8>,
     /// For each group, the number of its last transfer and where its lines end.
     group_ends: Vec<(u32, u32)>,
+    unapplied: Vec<(u32, bool)>,
 }
 
 impl EncodedLines {
@@ -44,15 +47,18 @@ impl EncodedLines {
         let has_entry = |line: &Line| !matches!(line, Line::Skipped);
         let entry_count = lines.iter().filter(|line| has_entry(line)).count();
         let mut bytes = Vec::with_capacity(size_of_val(lines) / 4);
-        let (mut group_ends, mut count) = (Vec::new(), 0);
+        let (mut group_ends, mut unapplied, mut count) = (Vec::new(), Vec::new(), 0);
         for (number, line) in (0..).zip(lines) {
             codec::encode_into(line, &mut bytes);
+            if !matches!(line, Line::Applied(_)) {
+                unapplied.push((number, has_entry(line)));
+            }
             count += usize::from(has_entry(line));
             if has_entry(line) && (count % GROUP_ENTRIES == 0 || count == entry_count) {
                 group_ends.push((number, bytes.len() as u32));
             }
         }
-        Self { bytes, group_ends }
+        Self { bytes, group_ends, unapplied }
     }
 }
 
@@ -69,7 +75,12 @@ impl BatchRecord {
             roots.iter().zip(&lines.group_ends).map(|(&root, &(last, end))| (root, last, end));
         let entry_count = executed.entries().len().try_into().expect("batches are small");
         let tally = Tally { entry_count, root: executed.root() };
-        Self { tally, groups: groups.collect(), lines: lines.bytes.clone() }
+        Self {
+            tally,
+            groups: groups.collect(),
+            lines: lines.bytes.clone(),
+            unapplied: lines.unapplied.clone(),
+        }
     }
 
     /// Where each group ends, in `batch` and in the lines.

@@ -1,47 +1,75 @@
 //! History's files in the data folder. Each appears whole or not at all.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_storage::Error;
 use tidewater_storage::disk::{Buffer, Caching, Disk, File, WriteMode};
 
-use crate::sums::Sums;
 use crate::{FileId, FileKind, PAGE_BYTES, Pages};
 
 const FOLDER: &str = "the data folder";
-/// An archiver that is further behind hashes every page again.
-const SUMMED_CHUNKS: usize = 64;
 
 /// The local chunks, sheets and files of state. Clones are the same shelf.
 #[derive(Clone)]
 pub struct Shelf {
     disk: Arc<dyn Disk>,
     reserve_bytes: u64,
-    /// Of the last chunks that were read back, newest first.
-    sums: Arc<Mutex<VecDeque<(FileId, Sums)>>>,
+    /// The chunks that this run has made, and that trimming has yet to pass.
+    new_chunks: Arc<Mutex<BTreeMap<FileId, Checked>>>,
+}
+
+/// How much of a new chunk has been read from a device.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Checked {
+    Sample,
+    LocalCopy,
+    /// All of it, just before the local copy was deleted.
+    ArchivedCopy,
 }
 
 impl Shelf {
     /// The shelf on `disk`. Its writes leave `reserve_bytes` free.
     pub fn new(disk: Arc<dyn Disk>, reserve_bytes: u64) -> Self {
-        Self { disk, reserve_bytes, sums: Arc::default() }
+        Self { disk, reserve_bytes, new_chunks: Arc::default() }
     }
 
-    /// Checks a new chunk on the device, and keeps what makes its copying to the archive cheaper.
-    pub fn read_back(&self, id: FileId) -> Result<(), Error> {
-        let sums = Sums::of(&self.pages(id, Caching::Bypassed))?;
-        let mut kept = self.sums.lock();
-        kept.push_front((id, sums));
-        kept.truncate(SUMMED_CHUNKS);
+    /// [Samples](Pages::sample) a chunk that has just been made. Unless that has covered all of it, it
+    /// counts as unread until the archiver has read it, or trimming.
+    pub fn sample_new(&self, id: FileId, head_bytes: u64) -> Result<(), Error> {
+        self.pages(id, Caching::Bypassed).sample(head_bytes)?;
+        let checked = if id.size_bytes > head_bytes { Checked::Sample } else { Checked::LocalCopy };
+        self.new_chunks.lock().insert(id, checked);
         Ok(())
     }
 
-    pub(crate) fn sums(&self, id: FileId) -> Option<Sums> {
-        self.sums.lock().iter().find(|it| it.0 == id).map(|it| it.1.clone())
+    pub(crate) fn on_read_back(&self, id: FileId, checked: Checked) {
+        self.new_chunks.lock().entry(id).and_modify(|it| *it = checked);
+    }
+
+    /// Whether a new chunk has been read back in full. `None` for any other, and for one that has vanished.
+    pub fn is_read_back(&self, id: FileId) -> Option<bool> {
+        let checked = *self.new_chunks.lock().get(&id)?;
+        (checked == Checked::ArchivedCopy || self.has(id)).then_some(checked != Checked::Sample)
+    }
+
+    /// The oldest new chunk that has not.
+    pub fn first_unread(&self) -> Option<FileId> {
+        self.new_chunks.lock().iter().find(|it| *it.1 == Checked::Sample).map(|it| *it.0)
+    }
+
+    /// From now on, the chunks up to this one are no longer new.
+    pub fn forget_new(&self, last: FileId) {
+        self.new_chunks.lock().retain(|id, _| id.number > last.number);
+    }
+
+    /// Where a file lies, if it has a path.
+    pub(crate) fn path_of(&self, id: FileId) -> Option<PathBuf> {
+        Some(self.disk.path()?.join(id.name()))
     }
 
     /// A file's bytes. It is opened anew for each read, so a reader neither keeps a removed file's

@@ -9,6 +9,7 @@ use tidewater_archive::{ArchiveConfig, PARALLEL_FILES, Patience};
 use tidewater_history::{Archive, Archiver, History, Signposts, Work};
 use tidewater_protocol::{Committee, Height};
 use tidewater_replica::{Replica, Undone, take_up, take_up_all};
+use tidewater_scheduler::{Pace, Strain};
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{Error, Store};
 
@@ -31,6 +32,8 @@ pub(crate) struct Archiving {
     pub history: Arc<History>,
     pub archiver: Archiver,
     pub signposts: Signposts,
+    /// Holds the archiver and the chunker back.
+    pub strain: Strain,
     pub objects: Arc<dyn Objects>,
     archive: Arc<Archive>,
     patience: Arc<Patience>,
@@ -110,13 +113,16 @@ impl Archiving {
         let objects = config.objects_with(patience.clone())?;
         let (archive, for_the_stop) = (connect(objects.clone()), connect(config.objects()?));
         let history = History::beside(store, Some(archive.clone()));
+        let strain = Strain::default();
         let archiver =
-            Archiver::new(archive.clone(), history.clone(), store.clone(), config.local_bytes());
+            Archiver::new(archive.clone(), history.clone(), store.clone(), config.local_bytes())
+                .at_pace(Pace::new(strain.clone()));
         let signposts = Signposts::new(archive.clone(), history.clone());
         Ok(Self {
             history,
             archiver,
             signposts,
+            strain,
             objects,
             archive,
             patience,
@@ -163,6 +169,7 @@ impl Archiving {
     /// Ends the requests that threads are waiting for.
     pub(crate) fn interrupt(&self) {
         self.archive.close();
+        self.archiver.hurry();
     }
 
     /// Adds all that the archive lacks (A1). Every other thread must have ended.

@@ -22,7 +22,7 @@ pub struct Keeper {
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>, unreplayed: Option<Height>) -> Self {
-        let trimmer = Trimmer::default();
+        let trimmer = Trimmer::new(&shared);
         Self { shared, recent: RecentBlocks::default(), trimmer, unreplayed }
     }
 

@@ -13,9 +13,7 @@ use tidewater_validator::{Input, Missing};
 
 use crate::repair::is_overdue;
 use crate::shared::Shared;
-
-/// A cutter that is later may hang, and execution would then soon stop.
-const LONGEST_CUT: Duration = Duration::from_secs(10);
+use crate::uncut::LONGEST_CUT;
 
 /// Says how much history is lacking, and which parts peers should be asked for.
 pub struct Tally {

@@ -5,6 +5,7 @@
 //! checkpoint behind, so that a start can fall back on that one.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidewater_history::FileId;
 use tidewater_protocol::{BlockResults, Cut, CutNumber, Height};
@@ -16,9 +17,13 @@ use crate::shared::Shared;
 
 /// A start reads the whole log, so a longer one keeps nothing to fall back on. Local chunks serve then.
 const LONG_LOG_BYTES: u64 = 512 << 20;
+/// The archiver reads each new chunk anyway, so it gets this long in block time to spare trimming a read.
+const ARCHIVERS_TURN: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Trimmer {
+    /// The cutter has read back the files of the checkpoints above this.
+    started_at: Height,
     /// Every block of the write log up to here is in a chunk that has been read back.
     read_back: Height,
     /// A chunk that did not read back from the shelf, and that repair has been given.
@@ -33,6 +38,10 @@ pub(crate) struct Trimmer {
 }
 
 impl Trimmer {
+    pub fn new(shared: &Shared) -> Self {
+        Self { started_at: shared.executed_height(), ..Self::default() }
+    }
+
     pub fn step(&mut self, shared: &Shared) -> Result<bool, Error> {
         let has_read = self.read_back_a_chunk(shared) | self.read_back_a_checkpoint(shared)?;
         let log_bytes = shared.store.segments().len() as u64 * shared.store.options().segment_bytes;
@@ -64,12 +73,15 @@ impl Trimmer {
             !doubts.contains(id)
                 || !(has_room || history.shelf().has(id) || is_in_log(shared, &cut))
         } else {
-            let is_just_read = shared.uncut.read().read_back == Some(id);
-            (is_just_read && !doubts.contains(id) && history.shelf().has(id))
-                || repair::reads_back(history, id)
+            match history.shelf().is_read_back(id).filter(|_| !doubts.contains(id)) {
+                Some(false) if is_archivers_turn(shared, &cut) => return false,
+                Some(true) => true,
+                _ => repair::reads_back(history, id),
+            }
         };
         if is_held {
             self.read_back = cut.last_height;
+            history.shelf().forget_new(id);
         } else if self.awaited.replace(id) != Some(id) {
             let cause = if history.shelf().has(id) { Cause::FailedCheck } else { Cause::Unread };
             doubts.raise(history, id, cause);
@@ -88,7 +100,11 @@ impl Trimmer {
             return Ok(false);
         };
         self.checked = next.height();
-        if !shared.checkpoint_reads_back(next)? {
+        let is_sound = match next.height() > self.started_at {
+            true => shared.checkpoints.read_back(&shared.store, next.height())?,
+            false => shared.checkpoint_reads_back(next)?,
+        };
+        if !is_sound {
             return Ok(true);
         }
         // The oldest stays, or a seal that is always late would never be reached.
@@ -98,6 +114,12 @@ impl Trimmer {
         self.candidates.push_back(point_at(shared, &next.description.manifest.head));
         Ok(true)
     }
+}
+
+fn is_archivers_turn(shared: &Shared, cut: &Cut) -> bool {
+    shared.history.archive().is_some()
+        && shared.head().timestamp < cut.last_timestamp + ARCHIVERS_TURN
+        && !shared.store.is_short_of_space()
 }
 
 /// Whether the write log is a full copy of a cut's blocks and batches. It may be the last, so a

@@ -5,11 +5,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tidewater_history::{BlockRecord, FileId};
+use tidewater_history::BlockRecord;
 use tidewater_ledger::{Bucket, Capture, Fingerprint, SealedIds};
 use tidewater_protocol::{
     Block, BlockResults, CutMeter, CutNumber, Epoch, Height, MerkleTree, Position,
 };
+
+/// A cutter that is later may hang, and execution would then soon stop.
+pub(crate) const LONGEST_CUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Uncut {
     /// The number of the first cut that is not finished.
@@ -24,8 +27,6 @@ pub(crate) struct Uncut {
     pub due: VecDeque<DueCut>,
     /// The last block whose chunk is written. Its cut may still wait for a checkpoint.
     pub chunked: Height,
-    /// The newest chunk that this run has written and read back. Trimming need not read it again (W12).
-    pub read_back: Option<FileId>,
     /// Whether execution waits for the cutter.
     pub is_awaited: bool,
 }
@@ -45,8 +46,8 @@ pub(crate) struct DueCut {
 
 impl Uncut {
     pub fn after(next_cut: CutNumber, before: BlockResults) -> Self {
-        let (blocks, ids, due, read_back, is_awaited) = Default::default();
-        Self { next_cut, before, blocks, ids, due, chunked: before.height, read_back, is_awaited }
+        let (blocks, ids, due, is_awaited) = Default::default();
+        Self { next_cut, before, blocks, ids, due, chunked: before.height, is_awaited }
     }
 
     /// Whether another cut may come due: a chunk waits for the chunk before it, and checkpoints may be
@@ -65,9 +66,9 @@ impl Uncut {
         })
     }
 
-    /// Whether execution waits for the cutter, or will at the next cut.
+    /// Whether execution waits for the cutter, or checkpoints are a cut behind the chunks.
     pub fn is_cutter_late(&self) -> bool {
-        self.is_awaited || self.due.len() > 1
+        self.is_awaited || self.due.get(1).is_some_and(|it| it.last.height <= self.chunked)
     }
 
     pub fn at_height(&self, height: Height) -> Option<Arc<BlockRecord>> {

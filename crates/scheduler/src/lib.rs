@@ -15,20 +15,20 @@
 //! counted in the time for which work holds a core, so they are true on a machine of any speed.
 
 mod lines;
+mod pace;
 mod priority;
 mod readers;
 mod schedule;
-mod spreading;
 mod turns;
 mod waiting;
 
 use std::time::Duration;
 
 pub use lines::{Party, READ_PARTS};
+pub use pace::{Pace, Strain};
 pub use priority::{Priority, charge_thread, thread_cpu_time};
 pub use readers::{Readers, Turn};
 pub use schedule::{Rank, Schedule, Shift};
-pub use spreading::{give_way, spread};
 pub use turns::Turns;
 pub use waiting::{SHORT_LINE, Stage};
 

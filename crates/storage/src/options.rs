@@ -19,8 +19,10 @@ pub struct Options {
     /// A checkpoint is archived whenever history has grown by this many times its size.
     pub history_per_checkpoint: u64,
     /// Execution runs ahead of any number of unfinished cuts while their blocks weigh less (E13). The
-    /// default is four of the smallest cuts, and every memory plan has room for five.
+    /// default is four of the largest cuts.
     pub unfinished_weight: u64,
+    /// So much of a new chunk is read back at once, here and from the archive. The rest is sampled.
+    pub sampled_bytes: u64,
     /// Whether a coded chunk's copies stay until its deadlines have passed, which can take ten minutes (X4).
     pub copies_outlast_deadlines: bool,
     /// The scrub reads all history at least once in this time (W15).
@@ -40,7 +42,8 @@ impl Default for Options {
             reserve_bytes: 256 << 20,
             kept_segments: 4,
             history_per_checkpoint: 50,
-            unfinished_weight: 120_000,
+            unfinished_weight: 2_000_000,
+            sampled_bytes: 4 << 20,
             copies_outlast_deadlines: true,
             max_scrub_age: Duration::from_secs(30 * 24 * 3_600),
             start_threads: 1,
@@ -65,6 +68,7 @@ impl Options {
             cache_bytes: 16 << 10,
             reserve_bytes: 256 << 10,
             unfinished_weight: 0,
+            sampled_bytes: 4 << 10,
             copies_outlast_deadlines: false,
             ..Self::default()
         }

@@ -124,6 +124,10 @@ impl Disk for FaultyDisk {
     fn random_salt(&self) -> u64 {
         self.inner.random_salt()
     }
+
+    fn path(&self) -> Option<&std::path::Path> {
+        self.inner.path()
+    }
 }
 
 /// Held bytes cannot be read back, which storage never tries before it has synced them.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_protocol::{CertifiedSeal, CutNumber, Epoch, Height};
+use tidewater_scheduler::Pace;
 use tidewater_storage::{Error, Store};
 
 use super::copying::{Copier, Failure};
@@ -27,6 +28,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(9 * 60);
 const READ_GROUPS: u64 = 16;
 /// While a lack cannot be mended, the rest between two tries doubles up to this.
 const LONGEST_MENDING_REST: Duration = Duration::from_secs(32);
+
+/// The most that the archiver puts off: under a minute at the target. A stop must copy it within 25 s.
+const MOST_BACKLOG_BYTES: u64 = 4 << 30;
 
 /// What a step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,8 +132,18 @@ impl Archiver {
         if let Ok(Some(height)) = store.last_commit_height() {
             plan.add(Task::Leftover(height));
         }
-        let copier = Copier { archive, history, store };
+        let copier = Copier { archive, history, store, pace: None, backlog: Mutex::default() };
         Self { copier, local_bytes, is_stopping: false, plan: plan.into() }
+    }
+
+    /// The same archiver, which gives way to payments while its backlog allows.
+    pub fn at_pace(self, pace: Pace) -> Self {
+        Self { copier: Copier { pace: Some(pace), ..self.copier }, ..self }
+    }
+
+    /// Ends the waits of the steps that are under way.
+    pub fn hurry(&self) {
+        *self.copier.backlog.lock() = 1.0;
     }
 
     /// For a stop, when nothing else uses the store. It adds all that a rebuild needs, up to the last
@@ -201,11 +215,26 @@ impl Archiver {
         let next = fresh.next().or_else(|| ready.min_by_key(|(_, at)| **at)).map(|it| *it.0);
         let next = next.filter(|_| now >= plan.rest_until);
         plan.tasks.extend(next.map(|task| (task, Duration::MAX)));
+        *self.copier.backlog.lock() = self.backlog(&plan);
         Ok(next)
     }
 
+    /// What is put off also stays in the write log, so it may take only half of the disk's spare room.
+    fn backlog(&self, plan: &Plan) -> f64 {
+        let size_bytes = |task: &Task| match task {
+            Task::Chunk(id) | Task::OldChunk(id) | Task::Delete(id) => id.size_bytes,
+            _ => 0,
+        };
+        let most_bytes = MOST_BACKLOG_BYTES.min(self.copier.store.spare_bytes() / 2);
+        (1 + plan.tasks.keys().map(size_bytes).sum::<u64>()) as f64 / most_bytes as f64
+    }
+
+    fn room_bytes(&self) -> u64 {
+        if self.copier.store.is_short_of_space() { 0 } else { self.local_bytes }
+    }
+
     fn survey(&self, plan: &mut Plan, now: Duration) -> Result<(), Error> {
-        let Copier { archive, history, store } = &self.copier;
+        let Copier { archive, history, store, .. } = &self.copier;
         plan.survey_at = now + PAUSE + PAUSE * plan.chunks.len() as u32 / 1_000;
         let (lacks, is_checking) =
             (history.standing().lacks(), plan.tasks.contains_key(&Task::Check));
@@ -274,8 +303,7 @@ impl Archiver {
     }
 
     fn survey_chunks(&self, plan: &mut Plan) -> Result<(), Error> {
-        let Copier { history, store, .. } = &self.copier;
-        let room_bytes = if store.is_short_of_space() { 0 } else { self.local_bytes };
+        let (history, room_bytes) = (&self.copier.history, self.room_bytes());
         let (mut local, mut size_bytes) = (BTreeSet::new(), 0);
         for file in history.shelf().names(FileKind::Chunk)?.iter().rev() {
             // A chunk is on the shelf a moment before it is in the table.
@@ -308,7 +336,14 @@ impl Archiver {
             Task::Chunk(id) | Task::OldChunk(id) | Task::Delete(id)
                 if history.is_spare(id) && !self.is_stopping => {}
             Task::Chunk(id) | Task::OldChunk(id) => {
-                let copied = if self.is_listed(id)? { Ok(false) } else { copier.file(id) };
+                let is_doubted = self.plan.lock().doubts.contains(&id);
+                let copied = match self.is_listed(id)? {
+                    true => Ok(false),
+                    false if is_doubted || history.shelf().is_read_back(id) != Some(false) => {
+                        copier.file(id)
+                    }
+                    false => copier.new_chunk(id, id.size_bytes > self.room_bytes()).map(|()| true),
+                };
                 history.on_archived(id);
                 history.standing().on_copied(id, matches!(copied, Err(Failure::Unreadable(_))));
                 let is_copied = copied?;

@@ -43,7 +43,7 @@ impl Copier {
 
     /// The lost chunks that could be made again from the write log (W17). A wipe would end that.
     fn only_in_the_log(&self) -> Result<Vec<FileId>, Error> {
-        let Self { archive, history, store } = self;
+        let Self { archive, history, store, .. } = self;
         let (mut logged, mut next) = (BTreeMap::<_, BTreeSet<_>>::new(), Height(1));
         while let Some(first) = store.first_block_from(next)
             && let Some(cut) = history.table().by_height(first)?

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidewater_protocol::{Cut, CutNumber, codec};
+use tidewater_scheduler::Pace;
 use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
@@ -11,7 +13,7 @@ use super::ending::{Ending, cuts_up_to};
 use super::{
     Archive, CHECKPOINTS, ENDINGS, GROUP_CUTS, Item, Lack, file_name, numbered, table_name,
 };
-use crate::sums::Sums;
+use crate::shelf::Checked;
 use crate::{Checkpoint, Chunk, FileId, FileKind, History, Pages, Place};
 
 /// Why an object is not in the archive.
@@ -43,26 +45,62 @@ pub(super) struct Copier {
     pub archive: Arc<Archive>,
     pub history: Arc<History>,
     pub store: Store,
+    /// Without one, it never waits.
+    pub pace: Option<Pace>,
+    /// The chunks that wait to be copied or deleted, as a share of the most that may.
+    pub backlog: Mutex<f64>,
 }
 
 impl Copier {
     /// Makes sure that the archive has a sound copy of a local file. Says whether it had none.
     pub fn file(&self, id: FileId) -> Result<bool, Failure> {
-        if check(&self.archive, id, None).is_ok() {
+        if self.check_copy(&self.archive, id).is_ok() {
             return Ok(false);
         }
+        self.put(id)?;
+        self.check_copy(&self.archive, id).map(|()| true).map_err(Failure::Unreadable)
+    }
+
+    /// Stores a chunk that the archive has never had. Its local copy stays until the archive's has been
+    /// read in full (A2), so a sample will do for now. One that `is_leaving` may be given a second name instead.
+    pub fn new_chunk(&self, id: FileId, is_leaving: bool) -> Result<(), Failure> {
+        let path = self.history.shelf().path_of(id).filter(|_| is_leaving);
+        if !path.is_some_and(|it| self.archive.link(id, &it)) {
+            self.put(id)?;
+        }
+        let pages = self.archive.pages(id, Caching::Bypassed);
+        let sampled = pages.sample(self.store.options().sampled_bytes);
+        sampled.and_then(|()| Chunk::open(pages)?.probe(0)).map_err(Failure::Unreadable)
+    }
+
+    fn put(&self, id: FileId) -> Result<(), Error> {
         let local = self.history.shelf().pages(id, Caching::Bypassed);
-        let sums = self.history.shelf().sums(id);
-        let parts = parts(&local, sums.as_ref());
-        let parts = parts.map(|it| it.inspect_err(|_| self.history.note(id, Place::Shelf)));
-        self.archive.put(&file_name(id), parts)?;
-        check(&self.archive, id, sums.as_ref()).map(|()| true).map_err(Failure::Unreadable)
+        let note = |_: &Error| self.history.note(id, Place::Shelf);
+        self.archive.put(&file_name(id), self.parts(&local).map(|it| it.inspect_err(note)))?;
+        self.history.shelf().on_read_back(id, Checked::LocalCopy);
+        Ok(())
     }
 
     /// Deletes a local chunk, just after all of it has been read from the marked archive (A2).
     pub fn evict(&self, id: FileId) -> Result<(), Failure> {
-        check(&self.archive.pinned()?, id, None).map_err(Failure::Unreadable)?;
+        self.check_copy(&self.archive.pinned()?, id).map_err(Failure::Unreadable)?;
+        self.history.shelf().on_read_back(id, Checked::ArchivedCopy);
         Ok(self.history.shelf().remove(id)?)
+    }
+
+    /// Reads every page, and makes each call that a reader makes.
+    fn check_copy(&self, archive: &Archive, id: FileId) -> Result<(), Error> {
+        let pages = archive.pages(id, Caching::Bypassed);
+        self.parts(&pages).try_for_each(|part| part.map(drop))?;
+        if id.kind == FileKind::Chunk { Chunk::open(pages)?.probe(0) } else { Ok(()) }
+    }
+
+    fn parts(&self, pages: &Pages) -> impl Iterator<Item = Result<Bytes, Error>> {
+        pages.parts().inspect(|part| {
+            if let Some((pace, part)) = self.pace.as_ref().zip(part.as_ref().ok()) {
+                pace.pay(part.len(), || *self.backlog.lock());
+            }
+        })
     }
 
     /// Makes sure that the archive has a sound object of that name.
@@ -137,22 +175,5 @@ impl Copier {
     ) -> Result<(), Failure> {
         self.archive.put_items(name, items)?;
         self.archive.check_items(name).map_err(Failure::Unreadable)
-    }
-}
-
-/// Reads every page, and makes each call that a reader makes.
-fn check(archive: &Archive, id: FileId, sums: Option<&Sums>) -> Result<(), Error> {
-    let pages = archive.pages(id, Caching::Bypassed);
-    parts(&pages, sums).try_for_each(|part| part.map(drop))?;
-    if id.kind == FileKind::Chunk { Chunk::open(pages)?.probe(0) } else { Ok(()) }
-}
-
-fn parts<'a>(
-    pages: &'a Pages,
-    sums: Option<&'a Sums>,
-) -> Box<dyn Iterator<Item = Result<Bytes, Error>> + 'a> {
-    match sums {
-        Some(sums) => Box::new(sums.parts(pages)),
-        None => Box::new(pages.parts()),
     }
 }

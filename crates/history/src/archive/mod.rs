@@ -20,6 +20,7 @@ mod standing;
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -146,6 +147,11 @@ impl Archive {
         let parse =
             |it: Listed| Some(FileId { size_bytes: it.size_bytes, ..FileId::parse(&it.name)? });
         Ok(self.list(&group_folder(kind, group))?.into_iter().filter_map(parse).collect())
+    }
+
+    /// Makes the file at `path` the marked archive's copy too, if both lie on one file system. Says whether it did.
+    fn link(&self, id: FileId, path: &Path) -> bool {
+        self.pinned().is_ok_and(|it| it.objects.link(&self.locate(&file_name(id)), path).is_ok())
     }
 
     /// The archived copy of a chunk, or of a file of state.

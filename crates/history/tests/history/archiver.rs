@@ -175,7 +175,7 @@ fn a_chunk_that_has_just_read_back_is_checked_on_its_way_to_the_archive_and_ther
     let (validator, [id]) = Validator::with_cuts();
     let archiver = validator.archiver(u64::MAX);
     let flip = || validator.disk.tamper(&id.name(), |bytes| bytes[9] ^= 1).unwrap();
-    validator.history.shelf().read_back(id).unwrap();
+    validator.history.shelf().sample_new(id, 0).unwrap();
     flip();
     assert!(validator.run(&archiver, 3) > 0 && validator.objects.objects.lock().is_empty());
 

@@ -10,6 +10,7 @@ use tidewater_protocol::{
     AddedParameter, BookClaim, CAP_BYTES_PER_TRANSFER, Configuration, Epochs, Handover, Lane,
     Timestamp,
 };
+use tidewater_storage::Options;
 use tidewater_storage::disk::Buffer;
 use tidewater_validator::Message;
 
@@ -46,9 +47,8 @@ const RECENT_S: u64 = 5;
 const ENTRY_BYTES: u64 = 180;
 /// The latest blocks' trees, and what is prepared of the next blocks.
 const FRESH_BYTES: u64 = 128 * MIB;
-/// An id and its outcome, until their cut is finished. Up to five cuts wait for one checkpoint (E13).
+/// An id and its outcome, until their cut is finished.
 const UNCUT_BYTES: u64 = 45 + 20;
-const UNFINISHED_CUTS: u64 = 5;
 /// What a block added to a book, for as long. It has room for two opening entries.
 const UNCUT_BOOK_BYTES: u64 = 80 + 48;
 /// The same while the books of one chunk are sorted, indexed and written.
@@ -141,12 +141,17 @@ pub(super) fn recent_transfers_bytes(configuration: &Configuration, honoured: Du
     // Honest authors keep to half of their windows.
     let block_bytes = (validators * parameters.author_window_bytes * 2 / 3)
         .min(u64::from(parameters.max_block_certificates) * u64::from(parameters.max_batch_bytes));
-    let books_bytes = UNCUT_BOOK_BYTES * UNFINISHED_CUTS + CHUNKED_BOOK_BYTES;
-    let books_bytes = if configuration.rules().books { books_bytes } else { 0 };
-    transfers_per_s(configuration) * (ID_BYTES * remembered_s + RECENT_BYTES * RECENT_S)
+    let [uncut_book_bytes, chunked_book_bytes] =
+        if configuration.rules().books { [UNCUT_BOOK_BYTES, CHUNKED_BOOK_BYTES] } else { [0, 0] };
+    // Unfinished cuts hold their undo logs too (E13).
+    let (rate, cut) = (transfers_per_s(configuration), parameters.get(AddedParameter::CutWeight));
+    let unfinished = Options::default().unfinished_weight + cut;
+    rate * ID_BYTES * remembered_s
+        + RECENT_BYTES * unfinished.max(rate * RECENT_S)
         + claims_bytes(configuration, honoured)
         + ENTRY_BYTES * block_bytes / CAP_BYTES_PER_TRANSFER
-        + (UNCUT_BYTES * UNFINISHED_CUTS + books_bytes) * parameters.get(AddedParameter::CutWeight)
+        + (UNCUT_BYTES + uncut_book_bytes) * unfinished
+        + chunked_book_bytes * cut
         + FRESH_BYTES
 }
 

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use tidewater_history::Work;
-use tidewater_scheduler::spread;
 
 use super::Stop;
 use crate::parts::Parts;
@@ -16,8 +15,7 @@ const LOSS_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) fn archive(parts: &Parts, began: Instant) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, archiving, .. } = parts;
     loop {
-        let is_urgent = parts.store.is_short_of_space() || !parts.queries.is_caught_up();
-        match spread(is_urgent, || archiving.archiver.step(began.elapsed())) {
+        match archiving.archiver.step(began.elapsed()) {
             Ok(Work::None) => mailboxes.rest(IDLE_REST)?,
             Ok(work) => {
                 metrics.archived_segments.inc_by((work == Work::Copied).into());

@@ -8,7 +8,7 @@ use tidewater_protocol::{Epoch, SignerSet};
 use tidewater_replica::{
     Chunker, Cutter, Keeper, LogWriter, Prepared, Repairer, Scrubber, Tally, VoteWriter,
 };
-use tidewater_scheduler::spread;
+use tidewater_scheduler::Pace;
 use tidewater_validator::{Execution, Input};
 
 use super::{Stop, gathering};
@@ -36,6 +36,7 @@ pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(),
         if let Some(sequence) = metrics.time_work("sync-votes", queued, sync)? {
             mailboxes.answer_core(epoch, Input::Persisted(sequence), None);
         }
+        parts.archiving.strain.on_synced(queued);
         match (was_waiting, writer.is_waiting()) {
             (false, true) => tracing::warn!(
                 "the disk has no room or no inode for the voting log, so this validator does not vote"
@@ -57,6 +58,7 @@ pub(crate) fn write_log(parts: &Parts, mut writer: LogWriter) -> Result<(), Stop
         for written in metrics.time_work("sync-log", queued, || writer.write(writes))? {
             mailboxes.tell_core(Input::Written(written));
         }
+        parts.archiving.strain.on_synced(queued);
         mailboxes.rest(gap.saturating_sub(started.elapsed()))?;
     }
 }
@@ -99,10 +101,10 @@ pub(crate) fn execute(parts: &Parts, line: Receiver<Receiver<Ready>>) -> Result<
 }
 
 pub(crate) fn chunk(parts: &Parts, mut chunker: Chunker) -> Result<(), Stop> {
+    let pace = Pace::new(parts.archiving.strain.clone());
     loop {
-        let is_urgent = chunker.is_late() || !parts.queries.is_caught_up();
-        let rest =
-            if spread(is_urgent, || chunker.step())? { Duration::ZERO } else { chunker.rest() };
+        let rest = if chunker.step()? { Duration::ZERO } else { chunker.rest() };
+        pace.pay(chunker.take_written_bytes(), || chunker.backlog());
         parts.mailboxes.rest(rest)?;
     }
 }

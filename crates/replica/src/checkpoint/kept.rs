@@ -246,6 +246,11 @@ impl Shared {
         let kept_for = if is_lent { LENT_FOR } else { KEPT_FOR };
         let is_recent = |it: &&Arc<_>| !is_short && time_of(newest) < time_of(it) + kept_for;
         let mut first = own[2..].iter().take_while(is_recent).last().unwrap_or(before).height();
+        // A chunk that turns out to be spoiled is made again from the checkpoint before it (W17).
+        let unread = self.history.shelf().first_unread().filter(|_| !is_short);
+        if let Some(cut) = unread.and_then(|it| self.found(self.history.table().get(it.number))) {
+            first = first.min(cut.first_height - 1);
+        }
         if is_full && self.checkpoint_reads_back(newest)? {
             first = newest.height();
         }

@@ -11,6 +11,7 @@ use tidewater_storage::Error;
 use super::chunking::Chunking;
 use crate::checkpoint::Step;
 use crate::shared::{Shared, unless_fatal};
+use crate::uncut::LONGEST_CUT;
 
 /// What the chunker and the cutter tell each other. No other lock is taken while this one is held.
 pub(super) struct Between {
@@ -42,9 +43,17 @@ impl Chunker {
         Ok(has_advanced)
     }
 
-    /// Whether execution waits for cuts, or soon will.
-    pub fn is_late(&self) -> bool {
-        self.shared.uncut.read().is_cutter_late()
+    /// How much it has written of the open chunk since the last call.
+    pub fn take_written_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.chunking.written_bytes)
+    }
+
+    /// How far it is behind, as a share of how far it may be. Beyond that, it would soon have to read
+    /// batches from the disk, hold up execution, or count as hung.
+    pub fn backlog(&self) -> f64 {
+        let (fill, uncut) = (self.shared.store.cache_fill(), self.shared.uncut.read());
+        let lag = self.chunking.lag(&uncut).div_duration_f64(LONGEST_CUT / 2);
+        lag.max(fill).max(uncut.is_awaited.into())
     }
 
     /// How long that rest is.

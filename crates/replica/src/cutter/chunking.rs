@@ -1,6 +1,8 @@
 //! Writing one chunk while its blocks are still being executed. Their batches are then in the
 //! store's cache, and the disk sees a steady trickle in place of a burst at the cut.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidewater_history::{ChunkWriter, Draft, FileId, Movements};
 use tidewater_ledger::{Bucket, Fingerprint};
@@ -31,6 +33,8 @@ pub(super) struct Chunking {
     unwritten: Bytes,
     draft: Option<Draft>,
     movements: Movements,
+    /// Since the chunker last took this count.
+    pub written_bytes: usize,
 }
 
 enum Stage {
@@ -50,7 +54,15 @@ impl Chunking {
             unwritten: Bytes::new(),
             draft: None,
             movements: Movements::new(before.next_position()),
+            written_bytes: 0,
         }
+    }
+
+    /// How far it is behind execution, by the blocks' time.
+    pub fn lag(&self, uncut: &Uncut) -> Duration {
+        let ends = uncut.at_height(self.next.0).zip(uncut.blocks.back());
+        ends.map(|(next, last)| last.results.timestamp.since(next.results.timestamp))
+            .unwrap_or_default()
     }
 
     /// About how much more it would write if the cut came now.
@@ -100,17 +112,17 @@ impl Chunking {
         };
         if !self.unwritten.is_empty() {
             draft.append(&self.unwritten)?;
-            self.unwritten = Bytes::new();
+            self.written_bytes += std::mem::take(&mut self.unwritten).len();
         }
         let Stage::Publishing(cut) = &self.stage else { return Ok(Step::Advanced) };
         draft.publish(FileId::chunk(cut))?;
-        // A seal says that its signers hold the chunk, and only now can it be made again.
-        if shared.history.shelf().read_back(FileId::chunk(cut)).is_err() {
+        // A seal says that its signers hold the chunk, and only now can it be made again without a restart.
+        let sampled_bytes = shared.store.options().sampled_bytes;
+        if shared.history.shelf().sample_new(FileId::chunk(cut), sampled_bytes).is_err() {
             tracing::warn!(number = self.number.0, "a new chunk does not read back");
             *self = Self::new(self.number, self.before);
             return Ok(Step::Waiting);
         }
-        shared.uncut.write().read_back = Some(FileId::chunk(cut));
         let next = Movements::new(cut.next_position);
         shared.history.keep_movements(cut, std::mem::replace(&mut self.movements, next));
         Ok(Step::Complete(**cut))

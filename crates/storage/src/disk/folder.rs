@@ -128,6 +128,10 @@ impl Disk for Folder {
         // The standard hasher takes its keys from the operating system's generator.
         RandomState::new().hash_one(&self.path)
     }
+
+    fn path(&self) -> Option<&Path> {
+        Some(&self.path)
+    }
 }
 
 struct RealFile {

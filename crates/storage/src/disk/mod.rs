@@ -13,6 +13,7 @@ mod uncached;
 
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 pub use buffer::{Buffer, is_aligned};
@@ -55,6 +56,11 @@ pub trait Disk: Send + Sync {
 
     /// A number that no other party can guess, asked for once when a folder is first used.
     fn random_salt(&self) -> u64;
+
+    /// Where the folder lies, if it is a real one.
+    fn path(&self) -> Option<&Path> {
+        None
+    }
 }
 
 /// A file. One thread at a time writes it; any number read it meanwhile.

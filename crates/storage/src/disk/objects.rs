@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -36,6 +37,11 @@ pub trait Objects: Send + Sync {
     /// The object appears whole or not at all. So a source that checks its bytes, and fails if they
     /// are wrong, never replaces a sound object with a spoiled one.
     fn put(&self, name: &str, source: Pieces) -> io::Result<()>;
+
+    /// Makes a synced file, which never changes, a new object without a copy. Only a folder on its file system can.
+    fn link(&self, _name: &str, _file: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// Reads a part of an object. A range that runs past its end is cut short. An object that does
     /// not exist is [`io::ErrorKind::NotFound`], and no other failure is.

@@ -56,6 +56,11 @@ impl BatchCache {
         written.or_else(|| self.read.lock().batches.get(digest).cloned())
     }
 
+    pub fn fill(&self) -> f64 {
+        let Shelf { used_bytes, budget_bytes, .. } = self.written.lock().awaited;
+        (used_bytes + 1) as f64 / budget_bytes as f64
+    }
+
     pub fn add_written(&self, batch: &Batch) {
         let mut written = self.written.lock();
         written.awaited.add(batch);

@@ -149,8 +149,18 @@ impl Store {
 
     /// Whether the disk is close to full, so that whatever can go should go.
     pub fn is_short_of_space(&self) -> bool {
+        self.spare_bytes() == 0 || self.is_full()
+    }
+
+    /// How much can be written before that. A disk that cannot be measured counts as empty.
+    pub fn spare_bytes(&self) -> u64 {
         let plenty_bytes = self.options().reserve_bytes.saturating_mul(RESERVES_IN_PLENTY);
-        self.available_bytes().is_ok_and(|free_bytes| free_bytes < plenty_bytes) || self.is_full()
+        self.available_bytes().unwrap_or(u64::MAX).saturating_sub(plenty_bytes)
+    }
+
+    /// The share of the cache that holds batches which no chunk has yet.
+    pub fn cache_fill(&self) -> f64 {
+        self.cache.fill()
     }
 
     /// Keeps batches from taking the room that the next cut needs.

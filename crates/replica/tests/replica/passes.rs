@@ -1,0 +1,177 @@
+//! W12, A2: a new chunk is read back once, and no copy goes before another has been read in full.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_archive::ArchiveConfig;
+use tidewater_history::{Archive, Archiver, Caching, FileId, Work};
+use tidewater_lab_disk::MemoryDisk;
+use tidewater_protocol::{Cut, Epoch, Height};
+use tidewater_replica::Replica;
+use tidewater_storage::disk::Folder;
+use tidewater_storage::{Identity, Options, Store};
+use tidewater_testkit::TestNetwork;
+use tidewater_validator::Write;
+
+use crate::history::{BLOCKS, History};
+use crate::rig::Rig;
+
+/// In a batch that no sample reads.
+const HIDDEN_BYTE: usize = 300_000;
+
+/// A cut has about 700 kB, and takes 35 s.
+fn heavy() -> History {
+    History::of(TestNetwork::with_cuts(4, 700)).made_heavy()
+}
+
+fn keeping_its_chunks(history: &History) -> Rig<'_> {
+    let options = Options { cache_bytes: 64 << 20, kept_segments: 1, ..Options::tiny() };
+    let mut rig = Rig::open_archiving(history, MemoryDisk::new(0), options, Some(Arc::default()));
+    let chunks = rig.reader().history().clone();
+    rig.archiver = Some(Archiver::new(rig.archive().into(), chunks, rig.store.clone(), u64::MAX));
+    rig
+}
+
+fn run_to_next_cut(rig: &mut Rig) -> Cut {
+    let count = rig.cuts().len();
+    while rig.cuts().len() == count {
+        rig.run_to(rig.reader().head().height.0 + 1);
+    }
+    rig.seal();
+    rig.cuts()[count]
+}
+
+#[test]
+fn w12_the_archivers_read_of_a_new_chunk_is_the_only_one() {
+    let history = heavy();
+    let mut rig = keeping_its_chunks(&history);
+    rig.tend();
+    let before = rig.disk.read_bytes();
+    rig.run_sealed_to(100);
+    let size_bytes: u64 = rig.cuts().iter().map(|cut| cut.chunk_size_bytes).sum();
+    let passes = (rig.disk.read_bytes() - before) as f64 / size_bytes as f64;
+    assert!((1.0..1.5).contains(&passes), "{passes}");
+    assert!(rig.store.first_block_from(Height(0)) > Some(Height(70)));
+}
+
+#[test]
+fn w12_trimming_reads_a_chunk_itself_once_the_archiver_is_a_minute_late_or_the_disk_is_short() {
+    let history = heavy();
+    for is_short in [false, true] {
+        let mut rig = keeping_its_chunks(&history);
+        let [first, _] = [(); 2].map(|()| run_to_next_cut(&mut rig));
+        rig.keep();
+        assert!(rig.store.holds_block(Height(1)));
+        match is_short {
+            true => rig.disk.set_capacity(Some(rig.disk.used_bytes() + (512 << 10))),
+            false => rig.run_to(first.last_height.0 + 12),
+        }
+        rig.keep();
+        assert!(!rig.store.holds_block(Height(1)));
+    }
+}
+
+#[test]
+fn w17_a_chunk_whose_only_read_comes_late_and_fails_is_made_again_without_peers() {
+    // Its cuts come every 3.5 s, so many pass during the archiver's turn.
+    let history = History::new();
+    let (peer, nobody) = (Rig::at(&history, BLOCKS), Rig::at(&history, 0));
+    let mut rig = keeping_its_chunks(&history);
+    rig.run_sealed_to(30);
+    let cut = run_to_next_cut(&mut rig);
+    rig.disk.tamper(&FileId::chunk(&cut).name(), |it| it[5_000] ^= 1).unwrap();
+    rig.run_to(BLOCKS);
+    rig.seal();
+    rig.keep();
+    (0..90).for_each(|_| _ = rig.supply(&nobody));
+    assert!(rig.is_restartable && rig.store.holds_block(cut.first_height));
+
+    let mut rig = rig.after_power_loss(0);
+    rig.mend(&nobody);
+    assert_eq!(rig.cuts(), peer.cuts());
+    rig.assert_stands_alone();
+}
+
+#[test]
+fn w12_a_power_loss_does_not_let_an_unread_chunk_pass_for_a_read_one() {
+    let history = heavy();
+    let mut rig = keeping_its_chunks(&history);
+    let [first, _] = [(); 2].map(|()| run_to_next_cut(&mut rig));
+    rig.disk.tamper(&FileId::chunk(&first).name(), |it| it[HIDDEN_BYTE] ^= 1).unwrap();
+    rig.store.sync().unwrap();
+    let mut rig = rig.after_power_loss(0);
+    rig.run_sealed_to(50);
+    assert!(rig.store.holds_block(Height(1)) && !rig.is_whole());
+}
+
+#[test]
+fn a2_a_bad_page_that_the_sample_of_a_new_copy_misses_is_found_before_the_local_one_goes() {
+    let history = heavy();
+    let mut rig = Rig::archiving(&history, Arc::default());
+    let id = FileId::chunk(&run_to_next_cut(&mut rig));
+    rig.tend();
+    rig.objects().tamper(&id.name(), |it| it[HIDDEN_BYTE] ^= 1);
+    run_to_next_cut(&mut rig);
+    (0..5).for_each(|_| rig.tend());
+    assert!(!rig.reader().history().shelf().has(id));
+    rig.archive().pages(id, Caching::Bypassed).check().unwrap();
+}
+
+#[test]
+fn a2_only_a_chunk_without_local_room_is_moved_and_only_to_a_marked_folder() {
+    let history = heavy();
+    let network = &history.network;
+    for (local_bytes, is_marked) in [(0, true), (0, false), (u64::MAX, true)] {
+        let root = tempfile::tempdir().unwrap();
+        let identity = Identity { network: network.committee.network(), owner: 0 };
+        let mut config = ArchiveConfig { needs_marker: !is_marked, ..ArchiveConfig::default() };
+        config.resolve_paths(root.path());
+        config.begin(&Archive::prefix_of(identity)).unwrap();
+        let archive = Arc::new(Archive::new(config.objects().unwrap(), identity, [0; 32]));
+        let data = root.path().join("data");
+        let store = Store::open(Arc::new(Folder::open(&data).unwrap()), identity, Options::tiny());
+        let store = store.unwrap();
+        let chunks = tidewater_history::History::beside(&store, Some(archive.clone()));
+        let archiver = Archiver::new(archive.clone(), chunks.clone(), store.clone(), local_bytes);
+        let (committee, opening) = (network.committee.clone(), &network.opening_balances);
+        let mut replica = Replica::open(store, chunks.clone(), committee, opening).unwrap();
+        let mut ids = Vec::new();
+        for block in &history.blocks[..20] {
+            let mut writes =
+                Vec::from_iter(history.batches_of(block).into_iter().map(Write::Batch));
+            writes.push(Write::Commit(network.commit(std::slice::from_ref(block))));
+            replica.writer.write(writes).unwrap();
+            replica.executor.execute(block.clone()).unwrap();
+            replica.cutter.finish_due_cuts().unwrap();
+            let Some(seal) = replica.cutter.take_seal() else { continue };
+            replica.writer.write(vec![Write::Seal(network.certify(seal.vote(Epoch(0))))]).unwrap();
+            let now = Duration::from_secs(10 * block.height().0);
+            while archiver.step(now).is_ok_and(|work| work != Work::None) {}
+            let id = *ids.push_mut(FileId::chunk(&chunks.table().newest().unwrap()));
+            let names = fs::metadata(data.join(id.name())).unwrap().nlink();
+            assert_eq!(names == 2, is_marked && local_bytes == 0);
+        }
+        assert_eq!(chunks.shelf().has(ids[0]), !is_marked || local_bytes > 0);
+        fs::remove_dir_all(&data).unwrap();
+        archive.pages(ids[0], Caching::Bypassed).check().unwrap();
+    }
+}
+
+#[test]
+fn e13_the_chunker_may_rest_until_it_is_five_seconds_behind_and_holds_up_no_block() {
+    let history = History::new();
+    let options = Options { reserve_bytes: 0, ..Options::default() };
+    let mut rig = Rig::open_with(&history, MemoryDisk::new(0), options);
+    let mut chunker = rig.replica.cutter.take_chunker();
+    for height in (1..=BLOCKS).map(Height) {
+        assert!(rig.store_block(height));
+        rig.execute_and_certify(height);
+        assert_eq!(chunker.backlog() >= 1.0, height > Height(10), "{height}");
+    }
+    while chunker.step().unwrap() {}
+    assert!(chunker.backlog() < 0.01);
+    rig.keep();
+    rig.assert_has_cuts_of(&Rig::at(&history, BLOCKS));
+}
