@@ -234,6 +234,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A review of the checks that became weaker](review-of-the-weakened-checks.md)
 - [Fuzzing the parsers that are new since 0ee91255](fuzzing-the-newer-parsers.md)
 - [The checks at fd6ed611](checks-at-fd6ed611.md)
+- [Trying to shrink the shipped code](shrinking-the-code.md)
 
 ## Bugs
 
