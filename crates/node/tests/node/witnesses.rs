@@ -62,12 +62,15 @@ fn h11_a_member_that_reaches_nobody_gives_no_lost_handover() {
     assert_eq!(get(testnet.configs[0].api.listen, "/v1/handovers").0, 503, "a lost handover");
 }
 
-/// One was left out, and the other is restored from before the loss, with its mark.
+/// One was left out, and the other is restored from before the loss.
 #[test]
 fn h11_two_members_that_hear_only_each_other_give_nothing_void() {
     let (mut testnet, void) = after_a_loss(Testnet::write(4), 1);
     go_on_without_member_0(&mut testnet);
     testnet.wait_for_handover(1, 1);
+    // While its signer knows of the loss, the restored folder does not even start (H12).
+    let record = testnet.mark_path(1).with_file_name("signer.left-out");
+    wait_until("its signer has left that epoch", || !record.exists());
     (1..4).for_each(|index| testnet.stop(index));
     let home = testnet.configs[1].data.parent().unwrap().with_extension("lost");
     for part in Vec::from_iter(home.read_dir().unwrap().flatten()) {
