@@ -6,7 +6,7 @@ losing a feature, a check, a test or a reason in a comment, and without denser f
 include comments and leave out tests. The numbers are numeric constants, and literal durations and
 sizes. About 20 of them are no numbers at all, but const generics that the count mistakes for some.
 
-**Result: we missed by far.** The steps below removed 776 lines and 23 numbers. Sorting the code into
+**Result: we missed by far.** The steps below removed 597 lines and 23 numbers. Sorting the code into
 folders and crates added 132 lines.
 
 ## What we guessed, and what we found
@@ -17,7 +17,7 @@ folders and crates added 132 lines.
 | Much is dead | Marked every public function and constant `#[deprecated]` in a copy, and read who uses it from the warnings | 475 lines have no user in the product. They are the SDK's public calls, what the lab needs of private state, and one test model. Nothing that we could delete |
 | Derives can replace the hand-written encoders | Went through the 27 Borsh implementations | Each keeps the bytes of an earlier release, or bounds what a peer can make us allocate. No derive does either |
 | The old scheme for paying once can go | Read its remains | 493 lines judge the claims of versions 2 to 6, in which this release still takes payments or replays history. 943 carry earlier releases' final answers over |
-| Much is kept only for old programs | Searched for every mention of an earlier release | One reader, for a build that was never released. The rest lets a real release upgrade |
+| Much is kept only for old programs | Searched for every mention of an earlier release | Nothing. All of it opens something that a user has stored |
 
 ## What each step gained by itself
 
@@ -26,7 +26,6 @@ folders and crates added 132 lines.
 | Folders in `client`, `protocol` and `node` | b7efd0f2 | +50 | 0 |
 | The crates `setup` and `admin` | 045bac7b | +82 | 0 |
 | One list of fields for both directions of a gRPC message, and one form for the plain calls | 2ad577c6 | -425 | 0 |
-| No verifier for receipts of format 2 | c31c1e1f | -179 | 0 |
 | Limits that must agree, and units of time, written once | b651a7ab | -19 | -23 |
 | Derived defaults and formats, and one rule for the statements that clients gather | e63ec52d | -140 | 0 |
 | One call that ends a successful command | f0d9660f | -13 | 0 |
@@ -37,6 +36,9 @@ year's end, where some places would have failed to print it.
 
 ## What we tried or weighed, and left
 
+- **Deleting the verifier for receipts of format 2** (c31c1e1f, 179 lines). We took it for dead, because no
+  release wrote that format. But releases have verified those receipts, and a receipt that verifies once must
+  always verify. We put it back.
 - **One helper for the four reads that first confirm that the validator is current.** It was longer than
   what it replaced.
 - **Serving `docs/openapi.json` as a file, and generating it only in a test.** That takes about 400 lines

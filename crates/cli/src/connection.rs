@@ -9,12 +9,16 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tidewater_client::{Client, ClientConfig, Endpoint, Network, SavedHandovers, Trust};
 use tidewater_protocol::{Digest, Epochs, Genesis, Pass, PublicKey, ValidatorIndex};
+use tidewater_upgrade::format_2;
 
 use crate::files;
 
 /// Before a command asks a validator the same again.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub const OUTBOX: &str = "outbox";
+
+const FORMAT_2: &str = "is of a network in format 2, which cannot be upgraded. Only `receipt verify` \
+    takes it; for all else use a build of commit 77cd8910";
 
 const TOKEN_WITH_INDEX: &str = "an index can pass to another firm, which would get your token; \
     give --validator the member's governance key, which `tidewater governance status` shows";
@@ -45,9 +49,18 @@ impl GenesisFile {
         self.path().with_file_name(name)
     }
 
+    pub fn read_format_2(&self) -> Option<format_2::Genesis> {
+        files::read_json(self.path(), "a genesis").ok()
+    }
+
     pub fn read(&self) -> anyhow::Result<Genesis> {
         let text = files::read(self.path())
             .context("name the network with --genesis, or start one with `tidewater localnet`")?;
+        ensure!(
+            serde_json::from_str::<format_2::Genesis>(&text).is_err(),
+            "{} {FORMAT_2}",
+            self.path().display()
+        );
         Genesis::from_json(&text).with_context(|| self.path().display().to_string())
     }
 }

@@ -1,4 +1,4 @@
-//! Carries what earlier releases stored over to this one (`docs/compatibility.md`).
+//! Carries what earlier builds stored over to this one (`docs/compatibility.md`).
 //!
 //! An old data folder is converted by replay: its blocks go through a new replica like any others,
 //! and the results are compared with those that were signed. This is the only crate that knows the
@@ -13,6 +13,7 @@
 mod audited;
 mod ending;
 mod error;
+pub mod format_2;
 mod layout;
 mod member;
 mod network;

@@ -102,7 +102,12 @@ fn verify(
     options: &Chain,
     output: Output,
 ) -> anyhow::Result<Ending> {
-    let (genesis, network) = options.open()?;
+    let (genesis, network) = match options.open() {
+        Err(_) if let Some(genesis) = options.genesis.read_format_2() => {
+            return super::upgrade::verify_format_2(&genesis, file, id.map(|it| it.id), output);
+        }
+        opened => opened?,
+    };
     options.check_exists()?;
     let Saved::<Verdict> { verdict, chain } = files::read_json(file, "a receipt")?;
     let mut epochs = network.epochs();

@@ -9,8 +9,11 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_node::{NodeConfig, Stopped, WaitingSigner};
-use tidewater_protocol::{Governance, GovernanceEntry, NEWEST_VERSION, Ready, WalletKey};
-use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished};
+use tidewater_protocol::{
+    Governance, GovernanceEntry, NEWEST_VERSION, Outcome, Ready, ReceiptError, TransferId,
+    WalletKey,
+};
+use tidewater_upgrade::{Conversion, Progress, Stage, Unfinished, format_2};
 
 use super::signer::host_and_port;
 use super::terms;
@@ -203,6 +206,35 @@ pub fn before_start(config: &mut NodeConfig) -> anyhow::Result<Option<Unfinished
         }
     }
     Ok(unfinished)
+}
+
+/// `receipt verify` for a network that cannot be upgraded.
+pub fn verify_format_2(
+    genesis: &format_2::Genesis,
+    file: &Path,
+    id: Option<TransferId>,
+    output: Output,
+) -> anyhow::Result<Ending> {
+    let why = match genesis.verify(crate::files::read_json(file, "a receipt")?) {
+        Ok(entry) if id.is_none_or(|id| id == entry.id) => {
+            let text = format!(
+                "{} at position {}: {}",
+                entry.id,
+                entry.position,
+                output::outcome(entry.outcome)
+            );
+            output.show(&entry, text)?;
+            return Ok(if entry.outcome == Outcome::Applied {
+                Ending::Success
+            } else {
+                Ending::Rejected
+            });
+        }
+        Ok(_) => ReceiptError::OtherTransfer,
+        Err(why) => why,
+    };
+    let value = json!({ "status": "forged", "message": why.to_string() });
+    output.show(&value, format!("NOT A VALID RECEIPT: {why}")).map(|()| Ending::Forged)
 }
 
 /// Draws a bar on a terminal, and writes a line now and then to a log.

@@ -457,14 +457,19 @@ fn localnet_upgrades_a_network_whose_genesis_has_no_limit_on_accounts() {
 }
 
 #[test]
-fn a_network_of_an_unreleased_format_is_refused_untouched() {
+fn a_network_of_format_2_is_refused_untouched_and_its_receipts_verify() {
     let folder = unpack("77cd891-format-2");
     let before = files(&home(&folder, 0, "data"));
-    for command in ["localnet", &format!("upgrade {}", config(0)), &format!("node {}", config(0))] {
+    for command in
+        ["localnet", "status", &format!("upgrade {}", config(0)), &format!("node {}", config(0))]
+    {
         folder.run(command).assert_fails_with("format 2");
     }
-    for command in ["status", "receipt verify last.json"] {
-        folder.run(command).assert_fails_with("genesis.json");
-    }
     assert!(files(&home(&folder, 0, "data")) == before);
+
+    assert_eq!(folder.run("--json receipt verify last.json").json(0)["outcome"], "applied");
+    let mut forged: Value = serde_json::from_str(&folder.read("last.json")).unwrap();
+    forged["receipt"]["results"]["statement"]["timestamp"] = 1.into();
+    folder.write("last.json", forged.to_string());
+    assert_eq!(folder.run("--json receipt verify last.json").json(7)["status"], "forged");
 }
