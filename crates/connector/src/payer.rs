@@ -14,7 +14,7 @@ use tidewater_client::{
 use tidewater_protocol::{Action, Order, Reference, Signatory, Timestamp, Transfer, WalletId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::corridor::{Circle, Exchange, Refusal, Sealed, Tags};
+use crate::corridor::{Circle, Exchange, Refusal, Sealed, Tags, Turns};
 use crate::keys::Keys;
 use crate::memory::Memory;
 use crate::other_books::OtherBooks;
@@ -68,7 +68,7 @@ pub(crate) struct Extras {
 }
 
 /// How an order is sent.
-struct Sending<'a> {
+pub(crate) struct Sending<'a> {
     scope: &'a Scope,
     /// The epoch for which the search was prepared. No later head is signed.
     epoch: Option<Timestamp>,
@@ -83,6 +83,7 @@ pub struct Payer {
     pub(crate) folder: PathBuf,
     pub(crate) horizon: Option<Duration>,
     pub(crate) exchange: Option<Arc<Exchange>>,
+    pub(crate) refunds: Turns,
     pub(crate) wallets: BTreeMap<WalletId, Arc<Keys>>,
     /// The keys of the group wallet, which may be one of the others.
     pub(crate) group: Option<(WalletId, Arc<Keys>)>,
@@ -167,6 +168,7 @@ impl Payer {
             folder,
             horizon,
             exchange,
+            refunds: Turns::default(),
             wallets,
             group,
             others,
@@ -406,7 +408,7 @@ impl Payer {
         Ok(payment)
     }
 
-    /// Pays the order if it is valid. A refund also takes a number, and the next if a rival wins that.
+    /// Pays the order if it is valid.
     async fn attempt(
         &self,
         order: &Order,
@@ -422,18 +424,7 @@ impl Payer {
             return self.pay(order, sending, unsigned).await;
         };
         drop(unsigned);
-        let mut claim = Box::pin(self.next_refund(original, order)).await?;
-        loop {
-            let numbered = Order { claims: vec![claim], ..order.clone() };
-            let answer = Box::pin(self.pay(&numbered, sending, Vec::new())).await?;
-            let tried = claim.key;
-            if let OutboxAnswer::Open(..) = answer {
-                claim = Box::pin(self.next_refund(original, order)).await?;
-            }
-            if claim.key == tried {
-                return Ok(answer);
-            }
-        }
+        Box::pin(self.refund(original, order, sending)).await
     }
 
     /// What was paid under the group wallet stays its key's answer, whatever a wallet has paid outside.
@@ -458,7 +449,7 @@ impl Payer {
     }
 
     /// The connector's own keys sign last, so no other firm ever has an order that it could submit.
-    async fn pay(
+    pub(crate) async fn pay(
         &self,
         order: &Order,
         Sending { scope, epoch, circle }: &Sending<'_>,

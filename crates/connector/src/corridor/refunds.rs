@@ -4,75 +4,138 @@
 //! A refund takes the first free number, and must fit into what the holders of the lower ones have left.
 //! The ISO 20022 gateway numbers its returns by the same keys.
 
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
 use futures_util::future::try_join_all;
-use tidewater_client::{OutboxError, Search};
-use tidewater_protocol::{Action, BookClaim, Digest, Leg, Order, Outcome, Reference, TransferId};
+use tidewater_client::{OutboxAnswer, OutboxError, ReadError, Search};
+use tidewater_protocol::{
+    Action, BookClaim, BookEntry, Currency, Digest, Leg, Order, Outcome, Position, Reference,
+    TransferId, WalletId,
+};
 
 use super::{Code, Refusal, Tags};
 use crate::movement::sender_of;
+use crate::payer::Sending;
 use crate::{Failure, Payer};
 
+/// What the holder of each number has refunded, as far as that has been read.
+type Amounts = HashMap<BookEntry, u128>;
+
+/// A connector's refunds of one payment take turns. That only spares them the races that all but one would lose.
+pub(crate) type Turns = Mutex<HashMap<TransferId, Arc<tokio::sync::Mutex<Amounts>>>>;
+
+/// What a payment has brought one wallet from one sender.
+struct Credit {
+    id: TransferId,
+    position: Position,
+    wallet: WalletId,
+    currency: Currency,
+    amount: u128,
+    /// The end of its numbers' texts.
+    name: String,
+}
+
+impl Credit {
+    fn refunded_by(&self, legs: impl Iterator<Item = Leg>) -> u128 {
+        let debits = legs.filter(|it| it.from == self.wallet && it.currency == self.currency);
+        debits.map(|it| u128::from(it.amount)).sum()
+    }
+}
+
 impl Payer {
-    /// The claim of the next number, if the order fits.
-    pub(crate) async fn next_refund(
+    /// Pays the order under the next number, and under the one after that if a rival wins it.
+    pub(crate) async fn refund(
         &self,
         original: TransferId,
         order: &Order,
-    ) -> Result<BookClaim, Failure> {
-        let invalid = |why| Failure::Invalid(format!("cannot refund {original}: {why}"));
-        let Action::Pay { legs } = &order.action else {
-            return Err(invalid("a hold is no refund"));
+        sending: &Sending<'_>,
+    ) -> Result<OutboxAnswer, Failure> {
+        let credit = self.credit(original, &order.action).await?;
+        let turns = || self.refunds.lock().expect("nothing panics with it");
+        let turn = turns().entry(original).or_default().clone();
+        let paying = async {
+            let (mut amounts, mut last) = (turn.lock().await, None::<(Reference, _)>);
+            loop {
+                let next = self.next_number(&credit, &mut amounts).await;
+                let (claim, refunded) = next.map_err(OutboxError::from)?;
+                if let Some((_, answer)) = last.filter(|it| it.0 == claim.key) {
+                    return Ok(answer);
+                } else if refunded + credit.refunded_by(order.action.legs().into_iter())
+                    > credit.amount
+                {
+                    return Err(Failure::Refused(Refusal { code: Code("AM09".into()), by: None }));
+                }
+                match self
+                    .pay(&Order { claims: vec![claim], ..order.clone() }, sending, Vec::new())
+                    .await?
+                {
+                    open @ OutboxAnswer::Open(..) => last = Some((claim.key, open)),
+                    used => return Ok(used),
+                }
+            }
         };
-        let (Leg { from: wallet, currency, .. }, payer) = (legs[0], legs[legs.len() - 1].to);
+        let (answer, mut turns) = (paying.await, turns());
+        drop(turn);
+        if Arc::strong_count(&turns[&original]) == 1 {
+            turns.remove(&original);
+        }
+        answer
+    }
+
+    async fn credit(&self, id: TransferId, refund: &Action) -> Result<Credit, Failure> {
+        let invalid = |why| Failure::Invalid(format!("cannot refund {id}: {why}"));
+        let Action::Pay { legs } = refund else { return Err(invalid("a hold is no refund")) };
+        let (Leg { from: wallet, currency, .. }, sender) = (legs[0], legs[legs.len() - 1].to);
         if legs.iter().any(|it| it.from == wallet && it.currency != currency) {
             return Err(invalid("a refund is paid in one currency"));
         }
-        let found = self.client.find_transfer(original).await.map_err(OutboxError::from)?;
+        let found = self.client.find_transfer(id).await.map_err(OutboxError::from)?;
         let found = found.ok().filter(|it| it.1.entry().outcome == Outcome::Applied);
         let (payment, receipt) =
             found.ok_or_else(|| invalid("no such payment has been applied"))?;
         let paid = Vec::from_iter(payment.legs());
         let credits = paid.iter().enumerate().filter(|(index, it)| {
-            it.to == wallet && it.currency == currency && sender_of(&paid, *index) == payer
+            it.to == wallet && it.currency == currency && sender_of(&paid, *index) == sender
         });
-        let received: u128 = credits.map(|it| u128::from(it.1.amount)).sum();
-        if received == 0 {
+        let amount = credits.map(|it| u128::from(it.1.amount)).sum();
+        let age = self.client.now().await.since(receipt.results.statement.timestamp);
+        if amount == 0 {
             return Err(invalid(
                 "the first leg must be in a currency that it brought you, and the last must go to its sender",
             ));
-        }
-        let age = self.client.now().await.since(receipt.results.statement.timestamp);
-        if self.horizon.is_some_and(|it| it <= age) {
+        } else if self.horizon.is_some_and(|it| it <= age) {
             return Err(invalid("it is older than --horizon, so its refunds may not be known"));
         }
+        let name = format!("{sender} {} {currency}", payment.reference_text());
+        Ok(Credit { id, position: receipt.entry().position, wallet, currency, amount, name })
+    }
 
-        let (book, mut positions) = (self.outbox.book(wallet), Vec::new());
-        book.catch_up().await.map_err(OutboxError::from)?;
-        let name = format!("{payer} {} {currency}", payment.reference_text());
-        let mut numbers = 0_u64..;
+    /// The claim of the first free number, and what the lower ones have refunded.
+    async fn next_number(
+        &self,
+        credit: &Credit,
+        known: &mut Amounts,
+    ) -> Result<(BookClaim, u128), ReadError> {
+        let (book, mut entries) = (self.outbox.book(credit.wallet), Vec::new());
+        book.catch_up().await?;
         let claim = loop {
-            let text = format!("return {} of {name}", numbers.next().expect("they do not run out"));
-            let key =
-                Reference(*Digest::sha256(text.as_bytes()).0.first_chunk().expect("it has 32"));
-            match book.search(key).await.map_err(OutboxError::from)? {
+            let hash =
+                Digest::sha256(format!("return {} of {}", entries.len(), credit.name).as_bytes());
+            let key = Reference(*hash.0.first_chunk().expect("a hash is longer"));
+            match book.search(key).await? {
                 Search::Free(head) => break BookClaim { signer: 0, head, key },
-                Search::Used(it) if it.is_paid() && it.position() > receipt.entry().position => {
-                    positions.push(it.position());
-                }
-                Search::Used(_) => {}
+                Search::Used(entry) => entries.push(entry),
             }
         };
-        let earlier = try_join_all(positions.into_iter().map(|it| book.record(it))).await;
-        let earlier = earlier.map_err(OutboxError::from)?;
         // A sender may have paid twice under one reference.
-        let earlier = earlier.iter().map(|it| &it.0);
-        let earlier =
-            earlier.filter(|it| Tags::of(it.memo()).refund.is_none_or(|it| it.0 == original));
-        let all = earlier.flat_map(|it| it.legs()).chain(legs.iter().copied());
-        let debits = all.filter(|it| it.from == wallet && it.currency == currency);
-        match debits.map(|it| u128::from(it.amount)).sum::<u128>() <= received {
-            true => Ok(claim),
-            false => Err(Failure::Refused(Refusal { code: Code("AM09".into()), by: None })),
+        entries.retain(|it| it.is_paid() && it.position() > credit.position);
+        let unread = Vec::from_iter(entries.iter().filter(|it| !known.contains_key(it)).copied());
+        let records = try_join_all(unread.iter().map(|it| book.record(it.position()))).await?;
+        for (entry, (paid, _)) in unread.into_iter().zip(records) {
+            let counts = Tags::of(paid.memo()).refund.is_none_or(|it| it.0 == credit.id);
+            known.insert(entry, credit.refunded_by(paid.legs().filter(|_| counts)));
         }
+        Ok((claim, entries.iter().map(|it| known[it]).sum()))
     }
 }
