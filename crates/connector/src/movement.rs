@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tidewater_client::LogRecord;
 use tidewater_protocol::{
-    Action, Committee, Currency, Digest, Leg, Outcome, Reference, Transfer, TransferId, WalletId,
+    Action, Committee, Currency, Digest, HoldTerms, Leg, Outcome, Reference, Transfer, TransferId,
+    WalletId,
 };
 use utoipa::ToSchema;
 
@@ -99,20 +100,36 @@ pub(crate) struct MovementRow {
     pub movements: Vec<Movement>,
 }
 
-/// Whether the money left the wallet or came to it.
+/// Whether the money left the wallet or came to it. Only a page's `holds` have `payee` or `resolver`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Side {
     Debit,
     Credit,
+    Payee,
+    Resolver,
 }
 
 /// Movements, oldest first.
-#[derive(Debug, Serialize, ToSchema)]
+#[derive(Debug, Default, Serialize, ToSchema)]
 pub(crate) struct Page {
     pub movements: Vec<Movement>,
+    /// The legs of new holds of which a watched wallet is a payee or the resolver. None of its money has moved.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<Movement>,
     /// Give this as `after` to go on, now or later.
     pub next: i64,
+}
+
+impl Page {
+    pub fn push(&mut self, movement: Movement) {
+        let is_notice = matches!(movement.side, Side::Payee | Side::Resolver);
+        if is_notice { &mut self.holds } else { &mut self.movements }.push(movement);
+    }
+
+    pub fn count(&self) -> usize {
+        self.movements.len() + self.holds.len()
+    }
 }
 
 impl Movement {
@@ -135,13 +152,15 @@ impl MovementRow {
         let sides = legs.flat_map(|(index, leg @ Leg { from, to, .. })| {
             [(from, to, Side::Debit, index, leg), (to, from, Side::Credit, index, leg)]
         });
-        let watched = sides.filter(|it| is_watched(&it.0) && it.0 != WalletId::HELD);
+        let notices = placed_by(record).into_iter().flat_map(notices_of);
+        let watched = sides.chain(notices).filter(|it| is_watched(&it.0) && it.0 != WalletId::HELD);
         for (wallet, counterparty, side, leg, Leg { from, to, currency, amount }) in watched {
             let rules = committee.currency(currency).expect("the receipt's epoch is known");
             let (id, memo) = (transfer.id(), transfer.memo_text());
             let reference = record.reference().expect("an ending has its hold");
             let action = transfer.action().ok();
             let (step, hold) = match action {
+                _ if matches!(side, Side::Payee | Side::Resolver) => (None, Some(id)),
                 Some(Action::Hold { .. }) => (Some(Step::Hold), Some(id)),
                 Some(Action::Settle { hold, .. }) => (Some(Step::Settle), Some(hold)),
                 Some(Action::Release { hold, .. }) => (Some(Step::Release), Some(hold)),
@@ -149,14 +168,22 @@ impl MovementRow {
                 _ => (None, None),
             };
             let held = action.iter().flat_map(Action::terms).flat_map(|terms| &terms.legs);
-            let party = held.flat_map(|it| [it.from, it.to]).position(|it| it == wallet);
-            let place = party.unwrap_or(2 * usize::from(leg) + side as usize);
+            let parties = Vec::from_iter(held.flat_map(|it| [it.from, it.to]));
+            let is_spare =
+                |&at: &usize| parties.get(at).is_none_or(|it| parties[..at].contains(it));
+            let Some(place) = parties.iter().position(|&it| it == wallet).or_else(|| match side {
+                Side::Resolver => (0..NUMBERS_PER_POSITION as usize).find(is_spare),
+                _ => Some(2 * usize::from(leg) + side as usize),
+            }) else {
+                continue;
+            };
             let number = record.position.0.cast_signed() * NUMBERS_PER_POSITION + place as i64 + 1;
             let (agreed, tags) =
                 (record.hold.as_ref().unwrap_or(transfer), Tags::of(transfer.memo()));
             let (refund_of, reason) = tags.refund.unzip();
-            let sender = (matches!(side, Side::Credit) && from != WalletId::HELD)
-                .then(|| sender_of(&Vec::from_iter(transfer.legs()), leg.into()));
+            let legs = || placed_by(record).map_or_else(|| transfer.legs().collect(), |it| it.legs);
+            let sender = (!matches!(side, Side::Debit) && from != WalletId::HELD)
+                .then(|| sender_of(&legs(), leg.into()));
             let movement = Movement {
                 position: record.position.0,
                 leg,
@@ -190,6 +217,23 @@ impl MovementRow {
         }
         entries
     }
+}
+
+fn placed_by(record: &LogRecord) -> Option<HoldTerms> {
+    let is_held = record.transfer.legs().next()?.to == WalletId::HELD;
+    (is_held && record.outcome == Outcome::Applied)
+        .then(|| record.transfer.action().ok()?.terms().cloned())?
+}
+
+/// A payee is told of its legs, and the resolver of all. One that also pays has its debit.
+fn notices_of(
+    HoldTerms { legs, resolver, .. }: HoldTerms,
+) -> Vec<(WalletId, WalletId, Side, u8, Leg)> {
+    let all = (0..).zip(&legs).flat_map(|(index, &leg)| {
+        let payee = (leg.to != resolver).then_some((leg.to, leg.from, Side::Payee, index, leg));
+        payee.into_iter().chain([(resolver, leg.from, Side::Resolver, index, leg)])
+    });
+    all.filter(|it| legs.iter().all(|leg| leg.from != it.0)).collect()
 }
 
 /// The wallet whose money this leg passes on: its payer, or whoever has sent to that in an earlier leg.

@@ -200,10 +200,10 @@ impl Delivery<'_> {
         self.store.check_kept(delivered.last).await??;
         let taken = self.begun.filter(|it| it.0 == delivered).map_or(0, |it| it.1);
         let (page, taken) = cut_page(entries, delivered.last, taken, self.limit);
-        if page.movements.is_empty() {
+        if page.count() == 0 {
             return Ok(false);
         }
-        self.posted = page.movements.len();
+        self.posted = page.count();
         self.webhook.post(&page).await?;
         self.limit = MOVEMENTS_AT_ONCE.min(self.limit + self.limit.div_ceil(4));
         self.store.note_delivered(self.webhook.name(), delivered, page.next).await?;
@@ -219,14 +219,14 @@ fn cut_page(
     mut taken: usize,
     limit: usize,
 ) -> (Page, usize) {
-    let (mut page, mut bytes) = (Page { movements: Vec::new(), next: after }, 0);
+    let (mut page, mut bytes) = (Page { next: after, ..Page::default() }, 0);
     for (number, movements) in entries {
         for movement in movements.into_iter().skip(taken) {
             bytes += serde_json::to_vec(&movement).expect("it is plain data").len() + 1;
-            if page.movements.len() == limit || bytes > BYTES_AT_ONCE {
+            if page.count() == limit || bytes > BYTES_AT_ONCE {
                 return (page, taken);
             }
-            page.movements.push(movement);
+            page.push(movement);
             taken += 1;
         }
         (page.next, taken) = (number, 0);

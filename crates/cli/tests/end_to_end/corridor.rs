@@ -564,3 +564,45 @@ fn several_legs_need_no_directory_among_a_banks_own_wallets() {
         ["007", &format!("customer:007-84 at:{to} rent")]
     );
 }
+
+#[test]
+fn a_feed_that_reads_the_log_tells_of_holds_from_any_program() {
+    let (folder, runtime) = (Folder::new(), Runtime::new().unwrap());
+    let (_localnet, bank) = (folder.localnet(1), Bank::new(&runtime));
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(key_file);
+    let options =
+        format!("--key {bob} --key {carol} --keys-per-wallet --from 1 --release-expired-holds");
+    let connector = Connector::start(
+        &folder,
+        &format!("{options} --webhook {} --webhook-secret {SECRET}", bank.url),
+    );
+    let [payer, payee, resolver] = [&alice, &bob, &carol].map(|it| json!(folder.wallet(it).id()));
+    let hold = |from: &str, resolver: &str, amount: u64| {
+        let terms = format!("--from {from} --to {bob} --resolver {resolver} --amount {amount}");
+        folder.run(&format!("--json hold {terms} --expires-in 1h")).output
+    };
+    hold(&alice, &carol, 9_000_000);
+    let ids = [hold(&alice, &carol, 10), hold(&alice, &bob, 20)]
+        .map(|it| serde_json::from_str::<Value>(&it).unwrap()["id"].clone());
+    let mut posted = Vec::new();
+    eventually("they are posted", || {
+        posted.extend(bank.take().iter().flat_map(|it| it["holds"].as_array().unwrap().clone()));
+        posted.len() >= 3
+    });
+    let page = connector.call("movements?after=0", None).1;
+    assert_eq!([&page["movements"], &page["holds"]], [&json!([]), &json!(posted)]);
+    let told = posted
+        .iter()
+        .map(|it| json!([it["hold"], it["wallet"], it["side"], it["counterparty"], it["amount"]]));
+    let expected = json!([
+        [ids[0], payee, "payee", payer, "10.00"],
+        [ids[0], resolver, "resolver", payer, "10.00"],
+        [ids[1], payee, "resolver", payer, "20.00"],
+    ]);
+    assert_eq!(Value::from_iter(told), expected);
+
+    hold(&carol, &carol, 30);
+    let next = || connector.call(&format!("movements?after={}", page["next"]), None).1;
+    eventually("it is filed", || next()["movements"][0]["side"] == "debit");
+    assert_eq!(next()["holds"].as_array().unwrap().len(), 1);
+}

@@ -177,7 +177,9 @@ async fn movements(
         check_after(&feed, after).await?;
     }
     let next = entries.last().map_or(after.unwrap_or(0), |it| it.0);
-    Ok(Json(Page { movements: entries.into_iter().flat_map(|it| it.1).collect(), next }))
+    let mut page = Page { next, ..Page::default() };
+    entries.into_iter().flat_map(|it| it.1).for_each(|it| page.push(it));
+    Ok(Json(page))
 }
 
 /// Fails if the reader may have passed a movement of a wallet that the feed had forgotten, or has missed one that is deleted.
