@@ -8,7 +8,7 @@ use tidewater_protocol::{Epoch, SignerSet};
 use tidewater_replica::{
     Chunker, Cutter, Keeper, LogWriter, Prepared, Repairer, Scrubber, Tally, VoteWriter,
 };
-use tidewater_scheduler::Pace;
+use tidewater_scheduler::{Pace, thread_cpu_time};
 use tidewater_validator::{Execution, Input};
 
 use super::{Stop, gathering};
@@ -18,6 +18,8 @@ const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 const FETCHING_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a read waits for a part from peers: enough to ask a second if the first is silent.
 const PATIENCE_WITH_PEERS: Duration = Duration::from_secs(2);
+/// All validators write a checkpoint at the same moment, so each spreads that work over about a second.
+const CUTTERS_REST_FACTOR: u32 = 7;
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn persist_votes(parts: &Parts, mut writer: VoteWriter) -> Result<(), Stop> {
@@ -111,7 +113,12 @@ pub(crate) fn chunk(parts: &Parts, mut chunker: Chunker) -> Result<(), Stop> {
 
 pub(crate) fn cut(parts: &Parts, mut cutter: Cutter) -> Result<(), Stop> {
     loop {
-        let rest = if cutter.step()? { Duration::ZERO } else { cutter.rest() };
+        let before = thread_cpu_time();
+        let rest = match cutter.step()? {
+            true if cutter.is_late() || !parts.queries.is_caught_up() => Duration::ZERO,
+            true => (thread_cpu_time() - before) * CUTTERS_REST_FACTOR,
+            false => cutter.rest(),
+        };
         if let Some(seal) = cutter.take_seal() {
             parts.mailboxes.tell_core(Input::Cut(seal));
         }

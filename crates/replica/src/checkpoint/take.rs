@@ -51,10 +51,8 @@ impl Taking {
 
     /// Works on the files that the next checkpoint builds on. After an error that is not fatal, the
     /// next step goes on from the same place.
-    pub fn step(&mut self, shared: &Shared) -> Result<Step<()>, Error> {
+    pub fn step(&mut self, shared: &Shared, must_hurry: bool) -> Result<Step<()>, Error> {
         // Every validator writes at the same moment, so a burst would slow the syncs of a whole quorum.
-        // But genesis is written whole, and the first cuts would have to wait for it.
-        let must_hurry = self.first_recent == Height(0) || shared.uncut.read().is_cutter_late();
         if let Some(file) = &mut self.file {
             if file.step(shared)? {
                 self.ledger.reuse(std::mem::take(&mut file.pages));

@@ -116,6 +116,11 @@ impl Cutter {
         rest(&self.shared, self.has_new_cut || self.is_cut_due() || self.taking.is_some())
     }
 
+    /// Whether it must not rest between steps. Genesis is written whole, and the first cuts wait for that.
+    pub fn is_late(&self) -> bool {
+        self.base.files().is_none() || self.shared.uncut.read().is_cutter_late()
+    }
+
     /// Whether any cut is due and not finished.
     pub fn is_cut_due(&self) -> bool {
         !self.shared.uncut.read().due.is_empty()
@@ -140,9 +145,11 @@ impl Cutter {
             }
             (None, Base::Files(_), None) => return Ok(false),
         };
-        let step = taking.step(&self.shared).and_then(|step| match (step, &self.base, &due) {
-            (Step::Complete(()), Base::Files(_), Some(due)) => self.finish(due, &mut taking),
-            (step, ..) => Ok(step),
+        let step = taking.step(&self.shared, self.is_late()).and_then(|step| {
+            match (step, &self.base, &due) {
+                (Step::Complete(()), Base::Files(_), Some(due)) => self.finish(due, &mut taking),
+                (step, ..) => Ok(step),
+            }
         });
         if let Ok(Step::Complete(())) = step {
             self.base = Base::Files(taking.files().into());
