@@ -31,14 +31,19 @@ impl Strain {
 /// The pace of one kind of upkeep, on any number of threads.
 pub struct Pace {
     strain: Strain,
-    /// When the last piece of work was paid for.
-    paid_at: Mutex<Instant>,
+    /// When the last piece of work was paid for, unless the pace has been lifted.
+    paid_at: Mutex<Option<Instant>>,
 }
 
 impl Pace {
     /// One that slows down under this `strain`.
     pub fn new(strain: Strain) -> Self {
-        Self { strain, paid_at: Instant::now().into() }
+        Self { strain, paid_at: Some(Instant::now()).into() }
+    }
+
+    /// Ends all waits, for good.
+    pub fn lift(&self) {
+        *self.paid_at.lock() = None;
     }
 
     /// Waits after so many bytes of work. `backlog` gives the share of its limit that waits to be done.
@@ -54,9 +59,9 @@ impl Pace {
         let rate = if is_strained { STRAINED_BYTES_PER_S } else { CALM_BYTES_PER_S };
         let price = Duration::from_secs_f64(size_bytes as f64 / rate * (1.0 - backlog).max(0.0));
         let mut paid_at = self.paid_at.lock();
-        let rest = (*paid_at + price).checked_duration_since(now).filter(|it| !it.is_zero());
+        let rest = ((*paid_at)? + price).checked_duration_since(now).filter(|it| !it.is_zero());
         if rest.is_none() {
-            *paid_at = now;
+            *paid_at = Some(now);
         }
         rest
     }
@@ -69,7 +74,7 @@ mod tests {
     /// Work comes at 80 MB/s, and may fall 4 GB behind. Gives the MB done in each of 120 seconds.
     fn done_mb(strained_s: u64) -> Vec<usize> {
         let (pace, mut done) = (Pace::new(Strain::default()), vec![0; 120]);
-        let start = *pace.paid_at.lock();
+        let start = pace.paid_at.lock().unwrap();
         *pace.strain.0.lock() = Some(start + Duration::from_secs(strained_s));
         let mut backlog_kb = 0;
         for ms in 0..120_000 {

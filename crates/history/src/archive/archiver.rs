@@ -29,9 +29,6 @@ const READ_GROUPS: u64 = 16;
 /// While a lack cannot be mended, the rest between two tries doubles up to this.
 const LONGEST_MENDING_REST: Duration = Duration::from_secs(32);
 
-/// The most that the archiver puts off: under a minute at the target. A stop must copy it within 25 s.
-const MOST_BACKLOG_BYTES: u64 = 4 << 30;
-
 /// What a step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
@@ -132,7 +129,7 @@ impl Archiver {
         if let Ok(Some(height)) = store.last_commit_height() {
             plan.add(Task::Leftover(height));
         }
-        let copier = Copier { archive, history, store, pace: None, backlog: Mutex::default() };
+        let copier = Copier { archive, history, store, pace: None, planned: Mutex::default() };
         Self { copier, local_bytes, is_stopping: false, plan: plan.into() }
     }
 
@@ -143,7 +140,12 @@ impl Archiver {
 
     /// Ends the waits of the steps that are under way.
     pub fn hurry(&self) {
-        *self.copier.backlog.lock() = 1.0;
+        self.copier.pace.iter().for_each(Pace::lift);
+    }
+
+    /// The chunks that wait to be copied or deleted, as a share of the most that may.
+    pub fn backlog(&self) -> f64 {
+        self.copier.backlog()
     }
 
     /// For a stop, when nothing else uses the store. It adds all that a rebuild needs, up to the last
@@ -161,6 +163,7 @@ impl Archiver {
         let outcome = self.perform(task);
         let mut plan = self.plan.lock();
         plan.tasks.remove(&task);
+        self.copier.planned.lock().0 = plan.size_bytes();
         match (&outcome, task) {
             (Ok(_), Task::Check) => plan.mending.1 = Duration::ZERO,
             (Ok(_) | Err(Failure::Lacking(_)), _) => _ = plan.awaited.remove(&task),
@@ -215,18 +218,7 @@ impl Archiver {
         let next = fresh.next().or_else(|| ready.min_by_key(|(_, at)| **at)).map(|it| *it.0);
         let next = next.filter(|_| now >= plan.rest_until);
         plan.tasks.extend(next.map(|task| (task, Duration::MAX)));
-        *self.copier.backlog.lock() = self.backlog(&plan);
         Ok(next)
-    }
-
-    /// What is put off also stays in the write log, so it may take only half of the disk's spare room.
-    fn backlog(&self, plan: &Plan) -> f64 {
-        let size_bytes = |task: &Task| match task {
-            Task::Chunk(id) | Task::OldChunk(id) | Task::Delete(id) => id.size_bytes,
-            _ => 0,
-        };
-        let most_bytes = MOST_BACKLOG_BYTES.min(self.copier.store.spare_bytes() / 2);
-        (1 + plan.tasks.keys().map(size_bytes).sum::<u64>()) as f64 / most_bytes as f64
     }
 
     fn room_bytes(&self) -> u64 {
@@ -258,6 +250,7 @@ impl Archiver {
         }
         std::mem::take(&mut *archive.doubts.lock()).into_iter().for_each(|id| plan.doubt(id));
         self.survey_chunks(plan)?;
+        *self.copier.planned.lock() = (plan.size_bytes(), history.table().count());
 
         let newest =
             store.checkpoints()?.pop().map(|it| history.table().by_height(it)).transpose()?;
@@ -405,6 +398,14 @@ impl Archiver {
 impl Plan {
     fn add(&mut self, task: Task) {
         self.tasks.entry(task).or_default();
+    }
+
+    fn size_bytes(&self) -> u64 {
+        let size_bytes = |task: &Task| match task {
+            Task::Chunk(id) | Task::OldChunk(id) | Task::Delete(id) => id.size_bytes,
+            _ => 0,
+        };
+        self.tasks.keys().map(size_bytes).sum()
     }
 
     fn review(&mut self, now: Duration) {

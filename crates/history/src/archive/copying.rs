@@ -16,6 +16,9 @@ use super::{
 use crate::shelf::Checked;
 use crate::{Checkpoint, Chunk, FileId, FileKind, History, Pages, Place};
 
+/// The most that the archiver puts off: under a minute at the target. A stop must copy it within 25 s.
+const MOST_BACKLOG_BYTES: u64 = 4 << 30;
+
 /// Why an object is not in the archive.
 pub(super) enum Failure {
     /// It could not be stored.
@@ -47,8 +50,8 @@ pub(super) struct Copier {
     pub store: Store,
     /// Without one, it never waits.
     pub pace: Option<Pace>,
-    /// The chunks that wait to be copied or deleted, as a share of the most that may.
-    pub backlog: Mutex<f64>,
+    /// The size of the chunks that have a task, and how many cuts there were at the last survey.
+    pub planned: Mutex<(u64, u64)>,
 }
 
 impl Copier {
@@ -95,10 +98,19 @@ impl Copier {
         if id.kind == FileKind::Chunk { Chunk::open(pages)?.probe(0) } else { Ok(()) }
     }
 
+    /// It must follow new cuts and the disk while every thread waits, and none surveys. What is put off
+    /// also stays in the write log, so it may take only half of the spare room.
+    pub fn backlog(&self) -> f64 {
+        let (planned_bytes, surveyed) = *self.planned.lock();
+        let newer = |it: Cut| it.number.next().0.saturating_sub(surveyed) * it.chunk_size_bytes;
+        let size_bytes = planned_bytes + self.history.table().newest().map_or(0, newer);
+        (1 + size_bytes) as f64 / MOST_BACKLOG_BYTES.min(self.store.spare_bytes() / 2) as f64
+    }
+
     fn parts(&self, pages: &Pages) -> impl Iterator<Item = Result<Bytes, Error>> {
         pages.parts().inspect(|part| {
             if let Some((pace, part)) = self.pace.as_ref().zip(part.as_ref().ok()) {
-                pace.pay(part.len(), || *self.backlog.lock());
+                pace.pay(part.len(), || self.backlog());
             }
         })
     }

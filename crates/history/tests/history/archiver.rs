@@ -189,6 +189,26 @@ fn a_chunk_that_has_just_read_back_is_checked_on_its_way_to_the_archive_and_ther
 }
 
 #[test]
+fn a1_the_backlog_grows_with_each_cut_and_as_the_disk_fills_although_no_thread_is_free_to_survey() {
+    let (mut validator, [chunk]) = Validator::with_cuts();
+    let archiver = validator.archiver(u64::MAX);
+    validator.run(&archiver, 1);
+    let leave = |validator: &Validator, chunks: u64| {
+        let free_bytes = 4 * Options::tiny().reserve_bytes + chunks * chunk.size_bytes;
+        validator.disk.set_capacity(Some(validator.disk.used_bytes() + free_bytes));
+    };
+    leave(&validator, 20);
+    assert!(archiver.backlog() < 0.01);
+    (0..5).for_each(|_| _ = validator.cut());
+    leave(&validator, 20);
+    assert!((0.5..0.51).contains(&archiver.backlog()));
+    leave(&validator, 10);
+    assert!(archiver.backlog() >= 1.0);
+    validator.run(&archiver, 2);
+    assert!(archiver.backlog() < 0.01);
+}
+
+#[test]
 fn what_the_archive_has_lost_is_stored_again_within_an_hour() {
     let (validator, _) = Validator::with_cuts::<2>();
     let archiver = validator.archiver(u64::MAX);
