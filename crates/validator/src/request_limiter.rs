@@ -47,6 +47,12 @@ impl<Request> RequestLimiter<Request> {
         self.pauses.insert((now + pause, peer));
     }
 
+    /// The same, if all who are asking share the rate of two. One that catches up asks a peer at a
+    /// time, so a server seldom has more, unless liars keep asking everybody.
+    pub fn leave_sharing(&mut self, now: Uptime, peer: ValidatorIndex, answer_bytes: usize) {
+        self.leave(now, peer, answer_bytes * self.inside.len().div_ceil(2));
+    }
+
     /// A kept request that may now be served.
     pub fn next_due(&mut self, now: Uptime) -> Option<(ValidatorIndex, Request)> {
         while self.next_wake() <= now {
@@ -67,6 +73,14 @@ impl<Request> RequestLimiter<Request> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn c4_many_that_keep_asking_share_the_rate_of_two() {
+        let (mut limiter, start) = (RequestLimiter::new(), Uptime(0));
+        (0..32).for_each(|peer| _ = limiter.enter(ValidatorIndex(peer), ()));
+        limiter.leave_sharing(start, ValidatorIndex(0), 1_000_000);
+        assert_eq!(limiter.next_wake(), start + Duration::from_secs(4));
+    }
 
     #[test]
     fn a_greedy_peer_waits_and_others_do_not() {

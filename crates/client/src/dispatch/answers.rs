@@ -114,7 +114,10 @@ impl<W> Dispatcher<W> {
         self.timing.returned(sent_at);
         if current.slot == deliverer && !flight.copied {
             self.tracks[deliverer].progressed(sent_at, now);
-            self.balancer[deliverer].standing = Standing::Delivered;
+            // One that has been left for being slow does not win its place back with what it still held.
+            if now - sent_at <= self.timing.long_timeout || !self.balancer[earner].is_ejected(now) {
+                self.balancer[earner].standing = Standing::Delivered;
+            }
         }
     }
 

@@ -106,7 +106,8 @@ impl Balancer {
     pub fn is_ready(&self, slot: Slot, on_trust: usize, now: Instant) -> bool {
         let record = &self[slot];
         let is_failing = record.is_ejected(now) || record.is_stuck || self.health.is_down(slot);
-        !is_failing && record.backoff_until <= now && record.has_room(on_trust, now)
+        let is_on_trial = record.standing == Standing::Lost && record.window.held > 0;
+        !is_failing && !is_on_trial && record.backoff_until <= now && record.has_room(on_trust, now)
     }
 
     /// Whether an endpoint can be relied on to serve a transfer, or else to refuse it at once.

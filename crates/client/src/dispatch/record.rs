@@ -106,13 +106,13 @@ impl Record {
 
     /// It works through its queue, only much slower than the others. It keeps what it has.
     pub fn was_slow(&mut self, now: Instant) {
+        self.standing = Standing::Lost;
         self.eject(CAUTION, now);
     }
 
     /// It has lost transfers, or called a sound one invalid.
     pub fn lost(&mut self, now: Instant) {
-        self.standing = Standing::Lost;
-        self.eject(CAUTION, now);
+        self.was_slow(now);
         self.window.narrow(now);
         self.doubted_until = self.ejected_until + CAUTION;
         self.back_off(Duration::ZERO, now);

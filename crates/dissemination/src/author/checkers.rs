@@ -91,7 +91,8 @@ impl Checkers {
     }
 
     /// Excuses so few that any quorum holds enough checkers. Excusing one that does not vouch saves
-    /// nothing, and liars can ping without vouching. But a slow one may be needed at any moment.
+    /// nothing, and liars can ping without vouching. Nor does one check that is so far behind that
+    /// the certificate comes first. Of the others, the slowest may be needed at any moment.
     pub fn choose_for_any_quorum(
         &self,
         step: &Step,
@@ -99,10 +100,13 @@ impl Checkers {
         presence: &Presence,
     ) -> Excused {
         let is_prompt = |peer| self.prompt.contains(peer);
-        let mut peers = self.quickest_first(step, |peer| !is_prompt(peer));
-        peers.extend(self.quickest_first(step, is_prompt));
+        let is_in_time =
+            |peer| self.delays.get(&peer) < Some(&step.limits.late_with(Duration::ZERO));
+        let is_at_risk = |peer| presence.is_slow(peer) && (is_prompt(peer) || is_in_time(peer));
+        let mut peers = self.quickest_first(step, |_| true);
         peers.sort_by_key(|&peer| {
-            (presence.is_live(step.now, peer), presence.is_slow(peer), Some(peer) == self.leader)
+            let is_leader = Some(peer) == self.leader;
+            (presence.is_live(step.now, peer), is_at_risk(peer), is_leader, is_prompt(peer))
         });
         let spare = committee.quorum() - committee.one_honest();
         Excused::only(

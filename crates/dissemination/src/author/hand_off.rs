@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use tidewater_protocol::{BatchDigest, Timestamp, TransferId, Uptime, ValidatorIndex};
+use tidewater_protocol::{BatchDigest, BatchHeader, Timestamp, TransferId, Uptime, ValidatorIndex};
 
 use crate::action::Step;
 use crate::fetch::BACKLOG_AFTER;
@@ -63,6 +63,8 @@ struct Watched {
 #[derive(Clone, Copy, Default)]
 struct Helper {
     rests_until: Uptime,
+    /// Until when it is passed over, because the last of its batches to be proposed was late.
+    late_until: Uptime,
     /// Until when it is taken to catch up.
     returns_until: Uptime,
     /// Its losses, less one for each parcel that it has delivered since.
@@ -127,6 +129,15 @@ impl HandOff {
         }
     }
 
+    /// A transfer that is handed to an author waits as long as that author's batches do.
+    pub fn on_proposed(&mut self, step: &Step, header: &BatchHeader) {
+        let is_late = step.clocks.ledger.since(header.not_before) > step.limits.late_after();
+        if let Some(author) = step.limits.author_of(header) {
+            let helper = &mut self.helpers[author.as_usize()];
+            helper.late_until = if is_late { step.now + FIRST_REST } else { step.now };
+        }
+    }
+
     pub fn has_returners(&self, now: Uptime) -> bool {
         self.returners_rest_until <= now && self.helpers.iter().any(|it| it.is_returning(now))
     }
@@ -144,12 +155,16 @@ impl HandOff {
         among: Among,
         may_try: bool,
     ) -> Option<ValidatorIndex> {
+        let is_late = |helper: &Helper| step.now < helper.late_until;
+        let are_most_late =
+            2 * self.helpers.iter().filter(|it| is_late(it)).count() >= self.helpers.len();
         let can_help = |&peer: &ValidatorIndex| {
             let helper = &self.helpers[peer.as_usize()];
             // One that is new gets a single parcel at a time.
             let most_bytes = if helper.has_batched { step.limits.soon_bytes() } else { 0 };
             presence.is_live(step.now, peer)
                 && !presence.is_slow(peer)
+                && (are_most_late || !is_late(helper))
                 && helper.rests_until <= step.now
                 && helper.unseen_bytes <= most_bytes
                 && (among == Among::All || helper.is_returning(step.now))

@@ -46,8 +46,9 @@ impl Pushes {
         self.authors[author.as_usize()].is_withholding = true;
     }
 
-    pub fn is_withholding(&self, author: ValidatorIndex) -> bool {
-        self.authors[author.as_usize()].is_withholding
+    /// Whether it has pushed us a batch that is dated no earlier than this one.
+    pub fn has_reached(&self, author: ValidatorIndex, header: &BatchHeader) -> bool {
+        self.authors[author.as_usize()].reached >= header.not_before
     }
 
     /// Until when to wait for a batch that we have wanted since `wanted_at`.

@@ -1,7 +1,7 @@
 //! Answers fetches in equal turns, within a budget that spares live traffic (D14).
 //!
-//! A backlog is guaranteed half of the budget, and gets what fresh batches leave of the rest. While
-//! our own batches are late, it gets a floor and no more.
+//! Fresh batches and backlogs each have a budget, so liars that ask for one take nothing from the
+//! other. While live work waits here, a backlog gets only a floor.
 //!
 //! A request is charged the sizes that it claims, and what was not there is given back after the
 //! read. No peer's requests take room from another's, so a holder never denies a batch for lack of it.
@@ -35,8 +35,8 @@ struct Request {
 struct Read {
     digests: Vec<BatchDigest>,
     cost_bytes: u64,
-    cost_to_budget_bytes: u64,
-    cost_to_floor_bytes: u64,
+    is_backlog: bool,
+    price_bytes: u64,
 }
 
 /// The waiting requests of one kind.
@@ -44,16 +44,14 @@ struct Requests {
     queue: FairQueue<ValidatorIndex, Request>,
     /// How many batches each peer's requests name.
     named: BTreeMap<ValidatorIndex, usize>,
+    budget: RateLimiter,
 }
 
 pub(crate) struct Server {
     /// For batches that the execution of an up-to-date validator may be waiting for.
     fresh: Requests,
     backlog: Requests,
-    budget: RateLimiter,
-    /// The part of the budget that the backlog is guaranteed.
-    floor: RateLimiter,
-    /// The most of it that those who get no pushes (D9) may have, all together.
+    /// The most that those who get no pushes (D9) may have, all together.
     liars_budget: RateLimiter,
     yields_until: Uptime,
     /// When each guest last asked.
@@ -64,10 +62,8 @@ pub(crate) struct Server {
 impl Server {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            fresh: Requests::new(),
-            backlog: Requests::new(),
-            budget: RateLimiter::new(limits.serve_bytes_per_s(), BURST),
-            floor: RateLimiter::new(limits.backlog_floor_bytes_per_s(), BURST),
+            fresh: Requests::new(limits),
+            backlog: Requests::new(limits),
             liars_budget: RateLimiter::new(limits.rate_bytes_per_s, BURST),
             yields_until: Uptime(0),
             guests: BTreeMap::new(),
@@ -111,7 +107,7 @@ impl Server {
         has_room
     }
 
-    /// Holds the backlog to its floor, because a batch of ours is late.
+    /// Holds the backlog to its floor, because live work is late.
     pub fn yield_to_live_traffic(&mut self, step: &Step) {
         self.yields_until = step.now + step.limits.late_after();
     }
@@ -132,80 +128,58 @@ impl Server {
         let found_bytes: u64 = found.iter().map(|batch| cost_bytes(step, batch.header())).sum();
         let used_bytes = found_bytes + lacking * step.limits.config.least_read_bytes;
         let unused_bytes = read.cost_bytes.saturating_sub(used_bytes);
-        let unused_of = |charged_bytes| charged_bytes * unused_bytes / read.cost_bytes.max(1);
-        self.budget.refund(unused_of(read.cost_to_budget_bytes));
-        self.floor.refund(unused_of(read.cost_to_floor_bytes));
-    }
-
-    /// Whether a fresh request, and one of the backlog, wait for a peer that may have another read.
-    fn waiting(&self) -> [bool; 2] {
-        [&self.fresh, &self.backlog].map(|it| it.queue.has_any_of(has_room(&self.reads)))
+        let requests = if read.is_backlog { &mut self.backlog } else { &mut self.fresh };
+        requests.budget.refund(read.price_bytes * unused_bytes / read.cost_bytes.max(1));
     }
 
     pub fn next_wake(&self) -> Uptime {
-        match self.waiting() {
-            [true, _] => self.budget.opens_at(),
-            [_, true] => self.budget.opens_at().max(self.floor.opens_at().min(self.yields_until)),
-            _ => Uptime::NEVER,
-        }
+        self.fresh.due_at(&self.reads).min(self.backlog.due_at(&self.reads))
     }
 
-    pub fn advance(&mut self, step: &mut Step) {
+    /// Starts the reads that are due. Live work has lately had to `wait` this long here.
+    pub fn advance(&mut self, step: &mut Step, wait: Duration, is_slow: bool) {
+        if 4 * wait > step.limits.patience() {
+            self.yield_to_live_traffic(step);
+        }
         while self.next_wake() <= step.now {
-            let [has_fresh, has_backlog] = self.waiting();
-            let is_owed = has_backlog && self.floor.opens_at() <= step.now;
-            let queue = if is_owed || !has_fresh { &mut self.backlog } else { &mut self.fresh };
+            let is_backlog = step.now < self.fresh.due_at(&self.reads);
+            let bytes_per_s = self.bytes_per_s(step, is_backlog, is_slow);
+            let requests = if is_backlog { &mut self.backlog } else { &mut self.fresh };
             let Request { peer, digests, cost_bytes, asked_at } =
-                queue.pop(has_room(&self.reads)).expect("nothing is due unless a request waits");
+                requests.pop(has_room(&self.reads)).expect("nothing is due unless a request waits");
             if step.now.since(asked_at) < STALE_AFTER {
-                let cost_to_budget_bytes = self.cost_to_budget(step, cost_bytes);
-                let cost_to_floor_bytes = if is_owed {
-                    self.cost_to_floor(step, cost_bytes, cost_to_budget_bytes)
-                } else {
-                    0
-                };
-                self.budget.spend(step.now, cost_to_budget_bytes);
-                self.floor.spend(step.now, cost_to_floor_bytes);
-                let read = Read {
-                    digests: digests.clone(),
-                    cost_bytes,
-                    cost_to_budget_bytes,
-                    cost_to_floor_bytes,
-                };
+                let price_bytes = cost_bytes * step.limits.serve_bytes_per_s() / bytes_per_s;
+                requests.budget.spend(step.now, price_bytes);
+                let read = Read { digests: digests.clone(), cost_bytes, is_backlog, price_bytes };
                 self.reads.entry(peer).or_default().push(read);
                 step.out.push(Action::Serve { peer, digests });
             }
         }
     }
 
-    /// Each guest needs all of the log (H6). So for each, the budget holds at least the rate cap
-    /// that we will push to it once it is a member, and outside hard times one more to catch up.
-    fn cost_to_budget(&mut self, step: &Step, cost_bytes: u64) -> u64 {
+    /// Each guest needs all of the log (H6). So each is sure of the rate cap that we will push to it
+    /// once it is a member, and outside hard times of one more to catch up.
+    fn bytes_per_s(&mut self, step: &Step, is_backlog: bool, is_slow: bool) -> u64 {
         self.guests.retain(|_, asked_at| step.now < *asked_at + STALE_AFTER);
-        let caps = self.guests.len() as u64 * if step.now < self.yields_until { 1 } else { 2 };
-        let usual_bytes_per_s = step.limits.serve_bytes_per_s();
-        cost_bytes * usual_bytes_per_s / usual_bytes_per_s.max(caps * step.limits.rate_bytes_per_s)
-    }
-
-    /// Liars can ask for fresh batches without end, so outside hard times the floor goes further.
-    fn cost_to_floor(&self, step: &Step, cost_bytes: u64, cost_to_budget_bytes: u64) -> u64 {
-        let limits = &step.limits;
-        if step.now < self.yields_until {
-            // All floors together carry a full log once, and each guest needs all of it (H6).
-            let is_guest = |(peer, count): &(&ValidatorIndex, &usize)| {
-                peer.as_usize() >= limits.size && **count > 0
-            };
-            cost_bytes / self.backlog.named.iter().filter(is_guest).count().max(1) as u64
-        } else {
-            cost_to_budget_bytes * 2 * limits.backlog_floor_bytes_per_s()
-                / limits.serve_bytes_per_s()
+        let (limits, guests) = (&step.limits, self.guests.len() as u64);
+        let (budget, floor) = (limits.serve_bytes_per_s(), limits.backlog_floor_bytes_per_s());
+        if is_slow || is_backlog && step.now < self.yields_until {
+            return (floor * guests.max(1)).min(budget.max(guests * limits.rate_bytes_per_s));
         }
+        let usual = limits.config.serve_bytes_per_s / if is_backlog { 2 } else { 1 };
+        usual.max(2 * guests.max(1) * limits.rate_bytes_per_s)
     }
 }
 
 impl Requests {
-    fn new() -> Self {
-        Self { queue: FairQueue::new(u64::MAX), named: BTreeMap::new() }
+    fn new(limits: &Limits) -> Self {
+        let budget = RateLimiter::new(limits.serve_bytes_per_s(), BURST);
+        Self { queue: FairQueue::new(u64::MAX), named: BTreeMap::new(), budget }
+    }
+
+    /// When the next is due, of a peer that may have another read.
+    fn due_at(&self, reads: &BTreeMap<ValidatorIndex, Vec<Read>>) -> Uptime {
+        if self.queue.has_any_of(has_room(reads)) { self.budget.opens_at() } else { Uptime::NEVER }
     }
 
     /// A peer that asks for more than any fetcher waits for has given up on its oldest requests.

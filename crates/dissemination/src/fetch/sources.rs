@@ -197,7 +197,8 @@ impl Sources {
                 is_busy(peer),
                 presence.is_slow(peer),
                 source.silent_since.is_some(),
-                is_fresh && pushes.is_withholding(peer),
+                // Those who withhold their own batches are the likeliest to withhold this one.
+                is_fresh && !pushes.has_reached(peer, &batch.header),
             ]
         };
         match self.picker.pick(step.now, |peer| (!tried.contains(peer)).then(|| drawbacks(peer))) {

@@ -16,6 +16,7 @@ impl Dissemination {
         self.step(now, out, |this, step| {
             for (index, header) in block.batches().iter().enumerate() {
                 if !this.holdings.has_expired(header) {
+                    this.author.hand_off.on_proposed(step, header);
                     let digest = this.ordered(step, (block, index), Stage::Proposed);
                     this.want(step, digest, || Ordered::of(block, index), Urgency::Seen);
                 }

@@ -430,7 +430,7 @@ impl Dissemination {
         self.collector.start_job(step, &self.committee);
         let may_ask = self.writes.has_room() && !self.stands_aside;
         self.fetcher.advance(step, &self.presence, may_ask);
-        self.server.advance(step);
+        self.server.advance(step, self.controller.wait(), self.presence.is_slow(self.limits.me));
         self.next_wake = self.earliest_timer(now);
         answer
     }

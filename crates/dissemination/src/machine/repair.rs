@@ -107,6 +107,10 @@ impl Dissemination {
         let digest = batch.digest();
         // What we asked for is bounded by the fetch budget, and the rest by the disk.
         if self.is_wanted(&digest) && (self.writes.has_room() || self.fetcher.is_asked(&digest)) {
+            let live_validators = self.presence.live_validators(step.now);
+            if !self.limits.is_ours(batch.header()) {
+                self.author.allowance.saw_batch(&self.limits, batch.header(), live_validators);
+            }
             self.look_for_parcels(step, &batch);
             self.store(step, batch);
         }

@@ -193,6 +193,29 @@ fn d8_an_author_that_has_found_liars_still_excuses_the_slowest() {
 }
 
 #[test]
+fn d8_a_cautious_author_wastes_no_excuse_on_members_that_are_far_behind() {
+    let mut cluster = Cluster::new(10);
+    cluster.lose(|sent| sent.from >= 7);
+    cluster.set_slow(0, &[7, 8, 9]);
+    let delay = |peer| ms([1, 1, 1, 1, 20, 1, 1, 2_000, 2_000, 2_000][usize::from(peer)]);
+    cluster.input(0, |machine, now, out| {
+        machine.set_delays((1..10).map(|peer| (ValidatorIndex(peer), delay(peer))));
+        machine.on_liar(now, ValidatorIndex(9), out);
+    });
+    for _ in 0..20 {
+        cluster.input(0, |machine, now, _| {
+            (1..10).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
+        });
+        cluster.submit_one(0);
+        cluster.run(ms(100));
+    }
+    for batch in &cluster.batches_by(0)[1..] {
+        let checkers = checkers_of(&cluster, batch);
+        assert!(!checkers.contains(&4) && checkers.ends_with(&[7, 8, 9]), "{checkers:?}");
+    }
+}
+
+#[test]
 fn d8_a_cautious_author_wastes_no_excuse_on_liars_that_ping_and_never_vouch() {
     let mut cluster = Cluster::new(10);
     cluster.lose(|sent| sent.from >= 7);

@@ -367,12 +367,12 @@ impl Serving {
 
 #[test]
 fn d14_a_backlog_gets_only_its_floor_while_our_own_batches_are_late() {
-    for (delay, expected) in [(ms(100), 30..35), (ms(200), 4..6)] {
+    for (delay, expected) in [(ms(100), 15..19), (ms(200), 4..6)] {
         let mut serving = Serving::new();
         serving.author(delay);
         let [old, _] = serving.serve(100, 0);
         assert!(expected.contains(&old), "{old}");
-        serving.cluster.wait(ms(2_000));
+        serving.cluster.wait(ms(3_500));
         assert_eq!(serving.serve(0, 0), [100, 0], "the whole budget is soon back");
     }
 }
@@ -397,13 +397,27 @@ fn d14_fresh_batches_never_yield_and_cannot_take_the_backlogs_floor() {
     let mut serving = Serving::new();
     serving.author(ms(200));
     let [old, fresh] = serving.serve(100, 100);
-    assert!((4..6).contains(&old) && (26..31).contains(&fresh), "{old}, {fresh}");
+    assert!((4..6).contains(&old) && (30..35).contains(&fresh), "{old}, {fresh}");
 }
 
 #[test]
 fn d14_in_good_times_fresh_batches_leave_a_backlog_half_of_the_budget() {
     let [old, fresh] = Serving::new().serve(100, 100);
-    assert!(old.abs_diff(fresh) <= 8 && old + fresh >= 30, "{old}, {fresh}");
+    assert!((15..19).contains(&old), "{old}, {fresh}");
+}
+
+#[test]
+fn d14_liars_that_ask_for_old_batches_take_nothing_from_fresh_ones() {
+    assert_eq!(Serving::new().serve(100, 100)[1], Serving::new().serve(0, 100)[1]);
+}
+
+#[test]
+fn d21_a_slow_member_serves_at_its_floor() {
+    let mut serving = Serving::new();
+    let slow = [ValidatorIndex(0)].into_iter().collect();
+    serving.cluster.input(0, |machine, _, _| machine.set_slow_members(slow));
+    let served = serving.serve(100, 100);
+    assert!(served.iter().all(|count| (4..6).contains(count)), "{served:?}");
 }
 
 #[test]

@@ -120,6 +120,22 @@ fn d21_a_slow_member_is_given_no_parcel_and_takes_none() {
     assert!(cluster.batches_by(4).is_empty());
 }
 
+#[test]
+fn d16_an_author_whose_batches_are_ordered_late_is_given_no_parcel_unless_most_are() {
+    for (late, expected) in [(&[4][..], &[1, 2, 3, 5, 6][..]), (&[1, 2, 3, 4], &[1, 2, 3, 4, 5, 6])]
+    {
+        let mut cluster = Cluster::new(7);
+        let batches = Vec::from_iter(late.iter().map(|&author| cluster.batch(author, 1)));
+        cluster.wait(ms(1_000));
+        cluster.connect_all();
+        let block = cluster.network.block(cluster.network.committee.root(), cluster.now, &batches);
+        cluster.input(0, |machine, now, out| machine.on_proposed(now, &block, out));
+        offer_load(&mut cluster, &[0], 1);
+        let helpers: BTreeSet<_> = cluster.sent_of("hand-off").map(|sent| sent.to).collect();
+        assert_eq!(Vec::from_iter(helpers), expected);
+    }
+}
+
 /// So a bank that can reach no other validator still gets through, and no liar can drop its transfers.
 #[test]
 fn d21_a_slow_member_turns_clients_away_only_while_it_has_a_batch_under_way() {

@@ -45,7 +45,7 @@ impl Server {
         mut commits: Vec<Commit>,
         actions: &mut Vec<Action>,
     ) {
-        self.commits.leave(now, peer, codec::encoded_size(&commits));
+        self.commits.leave_sharing(now, peer, codec::encoded_size(&commits));
         commits.truncate(MAX_REPLY_COMMITS);
         actions.push(Action::send_to(peer, CatchUpMessage::Reply(commits)));
     }
@@ -57,7 +57,7 @@ impl Server {
         blocks: Vec<Arc<Block>>,
         actions: &mut Vec<Action>,
     ) {
-        self.ancestors.leave(now, peer, codec::encoded_size(&blocks));
+        self.ancestors.leave_sharing(now, peer, codec::encoded_size(&blocks));
         actions.push(Action::send_to(peer, CatchUpMessage::Ancestors(blocks)));
     }
 

@@ -34,6 +34,16 @@ fn misconduct() -> [(&'static str, Conduct); 8] {
 }
 
 #[test]
+fn f5_a_validator_that_was_left_for_being_slow_returns_with_single_transfers() {
+    let mut world = World::new(10, 0);
+    world.conduct[0] = Conduct::DragsMs(2500);
+    world.offer(1, 60_000);
+    world.drain();
+    let again = world.sendings.iter().filter(|&&(at_ms, slot)| at_ms > 6_000 && slot == 0).count();
+    assert!((1..50).contains(&again), "{again} of 54,000");
+}
+
+#[test]
 fn a_healthy_network_gets_each_transfer_once_at_the_preferred_validator() {
     let mut world = World::new(100, 0);
     world.offer(1, 20_000);
