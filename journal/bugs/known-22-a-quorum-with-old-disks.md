@@ -11,4 +11,7 @@ Later runs took under 4 s, since they had missed little.
 
 **No fix keeps the 10 s.** A receipt needs f+1 signers, so a returner must first fetch and execute all that it missed, however much that is. Serving one returner before the others would shorten the wait, but a liar could be that one. We did not build it.
 
-**Test.** `p6_holds_when_five_of_seven_return_with_disks_that_are_26_s_old` is expected to fail, by under 20 s.
+**What we did shorten.** The two served at their usual budget, which exists to spare live payments. But no payment could end. A server whose last blocks lack their signatures now serves backlogs as fast as its link allows (D14).
+Liars cannot bring that about, since f+1 honest members that keep up are enough. At 40,000 transfers a second, disks that are 26 s old now cost 7 s, where they cost over 10. Disks that are 56 s old cost 12 s.
+
+**Tests.** `p6_holds_when_five_of_seven_return_with_disks_that_are_26_s_old` holds. `p6_holds_when_they_return_with_disks_that_are_56_s_old` is expected to fail, by under 20 s.

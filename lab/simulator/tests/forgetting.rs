@@ -107,6 +107,14 @@ fn p6_holds_when_five_of_seven_return_with_disks_that_are_26_s_old() {
     let faults =
         "[[fault]]\nkind = 'rollback'\nwho = [0, 1, 2, 3, 4]\nat_s = 30\nfor_s = 1\nage_s = 26";
     let gap_s = gap_s(Scenario::at_target(7, 0, 128), (40_000.0, 35.0), faults);
+    assert!(gap_s < 10, "no receipt for {gap_s} s");
+}
+
+#[test]
+fn p6_holds_when_they_return_with_disks_that_are_56_s_old() {
+    let faults =
+        "[[fault]]\nkind = 'rollback'\nwho = [0, 1, 2, 3, 4]\nat_s = 60\nfor_s = 1\nage_s = 56";
+    let gap_s = gap_s(Scenario::at_target(7, 0, 128), (40_000.0, 65.0), faults);
     assert!(gap_s < 20, "worse than known-22: {gap_s} s");
     expect_failure("known-22", "no receipt", || assert!(gap_s < 10, "no receipt for {gap_s} s"));
 }

@@ -54,6 +54,8 @@ pub(crate) struct Server {
     /// The most that those who get no pushes (D9) may have, all together.
     liars_budget: RateLimiter,
     yields_until: Uptime,
+    /// Whether receipts wait for members that are behind. Then nothing is more urgent than backlogs.
+    pub is_awaited: bool,
     /// When each guest last asked.
     guests: BTreeMap<ValidatorIndex, Uptime>,
     reads: BTreeMap<ValidatorIndex, Vec<Read>>,
@@ -66,6 +68,7 @@ impl Server {
             backlog: Requests::new(limits),
             liars_budget: RateLimiter::new(limits.rate_bytes_per_s, BURST),
             yields_until: Uptime(0),
+            is_awaited: false,
             guests: BTreeMap::new(),
             reads: BTreeMap::new(),
         }
@@ -163,6 +166,9 @@ impl Server {
         self.guests.retain(|_, asked_at| step.now < *asked_at + STALE_AFTER);
         let (limits, guests) = (&step.limits, self.guests.len() as u64);
         let (budget, floor) = (limits.serve_bytes_per_s(), limits.backlog_floor_bytes_per_s());
+        if is_backlog && self.is_awaited {
+            return u64::MAX;
+        }
         if is_slow || is_backlog && step.now < self.yields_until {
             return (floor * guests.max(1)).min(budget.max(guests * limits.rate_bytes_per_s));
         }

@@ -35,6 +35,11 @@ impl Dissemination {
         self.stands_aside = stands_aside;
     }
 
+    /// Says whether too few members have executed our last blocks to sign their receipts (D14).
+    pub fn set_short_of_signers(&mut self, is_short: bool) {
+        self.server.is_awaited = is_short;
+    }
+
     /// Ends the search for committed batches that the disk turns out to have.
     pub fn on_found(&mut self, now: Now, digests: &[BatchDigest], out: &mut Vec<Action>) {
         self.step(now, out, |this, _| {

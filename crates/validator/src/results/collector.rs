@@ -93,6 +93,13 @@ impl Collector {
         self.uncertified.len()
     }
 
+    /// Whether a block is overdue, and no later one has its certificate either. Liars cannot cause
+    /// that, since f+1 honest members that keep up are enough.
+    pub fn is_short_of_signers(&self, now: Uptime) -> bool {
+        let certified = self.recent.keys().next_back().copied().unwrap_or_default();
+        self.uncertified.range(certified..).next().is_some_and(|(_, it)| it.overdue_at <= now)
+    }
+
     pub fn on_executed_tentatively(&mut self, results: BlockResults, actions: &mut Vec<Action>) {
         self.race.on_executed(results.height);
         self.prepare(results.height, actions, |it| it.tentative = Some(results));

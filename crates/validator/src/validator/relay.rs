@@ -23,6 +23,7 @@ impl Validator {
         self.review_recovery();
         self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
         self.prove_prefix(actions);
+        self.dissemination.set_short_of_signers(self.results.is_short_of_signers(now));
         self.dissemination.set_execution_lag(self.chain.executor_lag());
         if let Some(ordering) = &mut self.ordering {
             self.dissemination.set_leader(ordering.next_proposer());
