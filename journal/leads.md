@@ -13,11 +13,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 - `leaders-stretch-patience` among seven passes its limit of 3 s in 2 to 5 seeds of 40. The tests run only two.
 - By reading, the members still take an undone certificate that outranks theirs ([elected-1](bugs/elected-1-an-election-on-an-undone-branch.md)). They may then stand still until they accept the loss again.
 
-## Elections
-
-- Wide seed 22001171 has gone 10.2 to 10.4 s without a receipt under three unrelated changes. All had restarted at a handover, two of seven lied, and the first elections failed. Nobody has traced why.
-  `p6_nor_behind_a_backlog…` runs that seed, so any change can bring it back.
-
 ## Books
 
 - The memory bound for books is an estimate. No run has had junk claims at the rate cap.

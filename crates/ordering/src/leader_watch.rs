@@ -212,7 +212,8 @@ impl LeaderWatch {
             return if is_dead { long } else { usual };
         }
         let is_commit_late = self.oldest_vote_at().is_some_and(|at| out.is_due(at + usual));
-        let may_be_hopeless = findings.has_seen_invalid_block || lacks_quorum(findings, view);
+        let may_be_hopeless =
+            findings.has_seen_invalid_block || lacks_quorum(findings, view, |_| true);
         if is_commit_late && !may_be_hopeless { long } else { usual }
     }
 
@@ -239,7 +240,7 @@ impl LeaderWatch {
         let voted_at = self.oldest_vote_at().unwrap_or(closes_at).max(closes_at);
         // A split vote shows early, so the QC gets less time than the commit.
         let for_qc = timeout * 3 / 5;
-        if is_worth_waiting_for(findings, view) {
+        if self.is_worth_waiting_for(findings, view) {
             let patience = view.timing.long_timeout().max(view.timing.leader_timeout() * 3 / 5);
             self.led_since.unwrap_or(voted_at) + patience
         } else if view.leader.is_some() {
@@ -247,6 +248,16 @@ impl LeaderWatch {
         } else {
             voted_at + for_qc
         }
+    }
+
+    /// Whether an election may only need more time. If the honest all vote alike and none gives up, they
+    /// need nobody else, and otherwise everyone hears of it. But any liar can feign dissent, so a patient
+    /// election pays no heed to that. It waits for the slow, and whoever has complained already is not.
+    fn is_worth_waiting_for(&self, findings: Findings<'_>, view: &View) -> bool {
+        let is_unanimous = !findings.timeouts.has_anyone_given_up()
+            && (view.leader.is_some() || findings.votes.is_unanimous(view.round));
+        let is_waiting = |it| self.complaints.get(&it).is_none_or(|&(round, _)| round < view.round);
+        is_unanimous || (view.timing.is_patient() && !lacks_quorum(findings, view, is_waiting))
     }
 
     /// Whether the leader keeps out a validator that can vote again only in a later round (L8).
@@ -287,11 +298,16 @@ fn is_against_leader(proof: &DoubleProposal, view: &View) -> bool {
         .all(|it| it.statement.0.round == view.round && Some(it.share.signer) == view.leader)
 }
 
-/// Whether some have given up the round, and too few of the others answer pings to make a quorum.
-/// Liars are too few to make it so by themselves.
-fn lacks_quorum(findings: Findings<'_>, view: &View) -> bool {
+/// Whether some have given up the round, and too few of the others that count answer pings to make
+/// a quorum. Liars are too few to make it so by themselves.
+fn lacks_quorum(
+    findings: Findings<'_>,
+    view: &View,
+    counts: impl Fn(ValidatorIndex) -> bool,
+) -> bool {
     let may_vote = |&it: &ValidatorIndex| {
-        !findings.timeouts.has_given_up(it, view.round)
+        counts(it)
+            && !findings.timeouts.has_given_up(it, view.round)
             && (it == view.me || view.peers.round_trip(it, view.now).is_some())
     };
     findings.timeouts.has_anyone_given_up()
@@ -309,15 +325,6 @@ fn is_hopeless(findings: Findings<'_>, view: &View) -> bool {
     !banned.is_empty()
         && findings.timeouts.has_anyone_given_up()
         && view.committee.members().filter(may_vote).count() < view.committee.quorum()
-}
-
-/// Whether an election may only need more time. If the honest all vote alike and none gives up, they
-/// need nobody else, and otherwise everyone hears of it. But any liar can feign dissent, so a patient
-/// election pays no heed to that.
-fn is_worth_waiting_for(findings: Findings<'_>, view: &View) -> bool {
-    let is_unanimous = !findings.timeouts.has_anyone_given_up()
-        && (view.leader.is_some() || findings.votes.is_unanimous(view.round));
-    is_unanimous || (view.timing.is_patient() && !lacks_quorum(findings, view))
 }
 
 /// Whether the leader should have proposed a bundle by now.
