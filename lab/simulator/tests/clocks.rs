@@ -175,9 +175,13 @@ fn p6_a_fast_clock_delays_nothing_if_it_is_among_the_f_or_within_the_greatest_ag
 #[test]
 fn t2_a_bare_quorum_with_a_fast_clock_pays_nothing_until_that_is_set_right() {
     let run = with_a_fast_clock(10_000, ONE_CRASH);
-    let [restarted_at, corrected_at] = [4, 28].map(|it| run.origin + Duration::from_secs(it));
-    let acks = run.submissions.iter().filter(|it| it.position().is_some()).map(|it| it.ended_at);
-    let first = acks.filter(|&at| at > restarted_at).min().unwrap();
+    let [lost_at, corrected_at] = [2, 28].map(|it| run.origin + Duration::from_secs(it));
+    // What was paid before the power loss may have its receipt later, from another validator.
+    let paying = run.chain.iter().filter(|it| !it.batches().is_empty());
+    let meanwhile = lost_at..corrected_at - Duration::from_secs(1);
+    assert_eq!(paying.map(|it| it.date()).find(|at| meanwhile.contains(at)), None);
+    let acks = run.submissions.iter().filter(|it| it.position().is_some() && it.sent_at > lost_at);
+    let first = acks.map(|it| it.ended_at).min().unwrap();
     assert!((corrected_at..corrected_at + RECOVERY).contains(&first), "{first}");
     let mut later = run.submissions.iter().filter(|it| it.sent_at > corrected_at + RECOVERY);
     assert!(later.all(|it| it.position().is_some()));
