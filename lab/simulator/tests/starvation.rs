@@ -6,8 +6,7 @@ use std::time::Duration;
 use tidewater_checker::Promise;
 use tidewater_protocol::Parameters;
 use tidewater_scenario::FaultPlan;
-use tidewater_simulator::{Run, Scenario, simulate};
-use tidewater_testkit::expect_failure;
+use tidewater_simulator::{Run, Scenario, run_seeds, simulate};
 
 const FREEZE_AND_THEN_CRASH: &str = "
     [[fault]]
@@ -77,16 +76,16 @@ fn p6_leaders_that_die_after_a_freeze_are_replaced_in_time_on_a_sixth_of_a_core(
     }
 }
 
-/// `starved-liars-100` with ten validators. It stops at the first seed that fails. Most do.
+/// `starved-liars-100` with ten validators.
 #[test]
 fn p6_no_transfer_waits_long_while_a_third_lies_on_a_third_of_a_core() {
-    expect_failure("limits-21", "on a stable network", || {
-        for seed in 0..20 {
-            let mut scenario = Scenario::at_target(10, seed, 128);
-            (scenario.workload.rate_per_s, scenario.workload.seconds) = (4_000.0, 35.0);
-            let run = breaking_only_p6(&starved(scenario, LIARS, 1.0 / 3.0, 1.0 / 3.0));
-            assert!(run.longest_gap < Duration::from_secs(10), "receipts stop in seed {seed}");
-            assert!(run.violations.is_empty(), "{:?}", run.violations);
-        }
-    });
+    let check = |seed| {
+        let mut scenario = Scenario::at_target(10, seed, 128);
+        (scenario.workload.rate_per_s, scenario.workload.seconds) = (4_000.0, 35.0);
+        let run = breaking_only_p6(&starved(scenario, LIARS, 1.0 / 3.0, 1.0 / 3.0));
+        assert!(run.longest_gap < Duration::from_secs(10), "receipts stop in seed {seed}");
+        run
+    };
+    let summary = run_seeds(0..20, check, |_| {});
+    assert_eq!(summary.failed_runs, 0, "{:#?}", summary.violations);
 }
