@@ -75,11 +75,13 @@ impl Checkers {
     /// members, and so many leave few liars among the rest.
     pub fn choose(&mut self, step: &Step, committee: &Committee, presence: &Presence) -> Excused {
         self.start = self.start.wrapping_add(1);
-        presence.silent().iter().for_each(|peer| _ = self.prompt.remove(peer));
+        let silent = presence.silent();
+        silent.iter().for_each(|peer| _ = self.prompt.remove(peer));
+        let named = named_peers(committee, silent.len());
         let mut prompt = self.quickest_first(step, |peer| self.prompt.contains(peer));
         let is_cautious =
             self.is_cautious(step.now) && presence.slow.len() <= committee.max_faulty();
-        if is_cautious || prompt.len() < named_peers(committee) || self.prompt_until <= step.now {
+        if is_cautious || prompt.len() < named || self.prompt_until <= step.now {
             return self.choose_for_any_quorum(step, committee, presence);
         }
         // Any may lie about its delay, so its rank does not show that it signs. It takes both.
@@ -87,7 +89,7 @@ impl Checkers {
         prompt.sort_by_key(|&peer| {
             (presence.is_slow(peer), Some(peer) == self.leader, far.contains(peer))
         });
-        Excused::all_but(prompt.into_iter().take(named_peers(committee)).chain([step.limits.me]))
+        Excused::all_but(prompt.into_iter().take(named).chain([step.limits.me]))
     }
 
     /// Excuses so few that any quorum holds enough checkers. Excusing one that does not vouch saves
@@ -134,7 +136,9 @@ impl Checkers {
     }
 }
 
-/// How many checkers an author names beside itself.
-fn named_peers(committee: &Committee) -> usize {
-    committee.max_faulty() + committee.one_honest() / NEEDED_FOR_EACH_SPARE
+/// How many checkers an author names beside itself. A spare is of use only if a quorum can do
+/// without the one that it stands in for.
+fn named_peers(committee: &Committee, silent: usize) -> usize {
+    let dispensable = (committee.size() - committee.quorum()).saturating_sub(silent);
+    committee.max_faulty() + dispensable.min(committee.one_honest() / NEEDED_FOR_EACH_SPARE)
 }

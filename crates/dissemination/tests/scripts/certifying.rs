@@ -157,6 +157,24 @@ fn d8_the_checking_goes_round_those_who_answer() {
 }
 
 #[test]
+fn d8_spare_checkers_are_named_only_for_members_that_a_quorum_can_do_without() {
+    for (dead, checkers) in [(0, 13), (9, 12), (10, 11)] {
+        let mut cluster = Cluster::new(31);
+        cluster.lose(move |sent| sent.from >= 31 - dead);
+        for _ in 0..10 {
+            cluster.input(0, |machine, now, _| {
+                (1..31 - dead).for_each(|peer| machine.on_heard(now.uptime, ValidatorIndex(peer)));
+            });
+            cluster.submit_one(0);
+            cluster.run(ms(100));
+        }
+        let last = cluster.batches_by(0).pop().unwrap();
+        assert_eq!(checkers_of(&cluster, &last).len(), checkers, "with {dead} dead");
+        assert_eq!((cluster.nodes[0].log.len(), cluster.bundles.len()), (10, 0));
+    }
+}
+
+#[test]
 fn d8_a_slow_member_of_a_bare_quorum_is_excused() {
     let mut cluster = Cluster::new(10);
     cluster.set_slow(0, &[4]);
