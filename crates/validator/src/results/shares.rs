@@ -2,24 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::{Basis, Committee, ResultsVote, Signed, SignerSet, Tally, ValidatorIndex};
+use tidewater_protocol::{
+    Basis, Committee, ResultsVote, Signed, SignerSet, Statement, Tally, ValidatorIndex,
+};
 
 /// Each validator's latest on each basis. An honest one replaces its share if the block that it
 /// voted to commit is abandoned.
 #[derive(Debug, Default)]
-pub(super) struct Shares(BTreeMap<(ValidatorIndex, Basis), Signed<ResultsVote>>);
+pub(super) struct Shares(BTreeMap<Basis, BTreeMap<ValidatorIndex, Signed<ResultsVote>>>);
 
 impl Shares {
     pub fn add(&mut self, signed: Signed<ResultsVote>) {
-        self.0.insert((signed.share.signer, signed.statement.basis), signed);
+        self.0.entry(signed.statement.basis).or_default().insert(signed.share.signer, signed);
     }
 
     pub fn get(&self, signer: ValidatorIndex, vote: ResultsVote) -> Option<Signed<ResultsVote>> {
-        self.0.get(&(signer, vote.basis)).copied().filter(|signed| signed.statement == vote)
+        self.0.get(&vote.basis)?.get(&signer).copied().filter(|signed| signed.statement == vote)
     }
 
     pub fn signers(&self) -> SignerSet {
-        self.0.keys().map(|&(signer, _)| signer).collect()
+        self.0.values().flat_map(BTreeMap::keys).copied().collect()
     }
 
     /// The shares for `vote`, if they are enough without those of `liars`.
@@ -29,8 +31,11 @@ impl Shares {
         liars: &SignerSet,
         committee: &Committee,
     ) -> Option<Tally<ResultsVote>> {
+        // This is asked for every share that comes.
+        let required = committee.required(vote.threshold());
+        let shares = self.0.get(&vote.basis).filter(|it| it.len() >= required)?;
         let mut tally = Tally::new(vote);
-        for signed in self.0.values() {
+        for signed in shares.values() {
             if signed.statement == vote && !liars.contains(signed.share.signer) {
                 tally.add(signed.share);
             }
@@ -39,6 +44,6 @@ impl Shares {
     }
 
     pub fn into_values(self) -> impl Iterator<Item = Signed<ResultsVote>> {
-        self.0.into_values()
+        self.0.into_values().flat_map(BTreeMap::into_values)
     }
 }
