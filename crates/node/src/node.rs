@@ -263,16 +263,6 @@ fn spawn_disk_threads(
 
 fn spawn_workers(group: &mut ThreadGroup, count: usize) -> Result<(), NodeError> {
     group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
-    for _ in 0..2 {
-        group.spawn("verifier", |parts| loop {
-            let ((epoch, job), queued) = parts.mailboxes.prompt.pop()?;
-            let committee = &parts.seat().committee;
-            if epoch == committee.epoch() {
-                let outcome = parts.metrics.time_work(job.kind(), queued, || job.run(committee));
-                parts.mailboxes.answer_core(epoch, Input::Done(outcome), None);
-            }
-        })?;
-    }
     group.spawn("membership", threads::tend_membership)?;
     (0..count).try_for_each(|_| group.spawn_at(Priority::Bulk, "worker", threads::work))
 }

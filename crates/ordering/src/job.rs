@@ -114,14 +114,6 @@ impl Job {
         Outcome { issued_at: self.issued_at, finding, has_checked, liars: inquiry.liars }
     }
 
-    /// Whether it is one of the three checks that every block needs, and no more.
-    pub fn is_routine(&self) -> bool {
-        match &*self.task {
-            Task::Block { unknown, .. } => unknown.is_empty(),
-            task => matches!(task, Task::Votes { .. } | Task::CommitVotes { .. }),
-        }
-    }
-
     /// How many BLS signatures it verifies if nobody has lied: a measure of its cost.
     pub fn signature_checks(&self) -> usize {
         match &*self.task {

@@ -88,14 +88,6 @@ impl Job {
         }
     }
 
-    /// Whether every block needs it. It then takes one pairing, unless a liar has to be found.
-    pub fn is_routine(&self) -> bool {
-        match self {
-            Self::Ordering(job) => job.is_routine(),
-            job => matches!(job, Self::Results(ResultsCheck::Shares(_))),
-        }
-    }
-
     /// Whether only catching up waits for it, so that it goes last.
     pub fn is_backlog(&self) -> bool {
         matches!(self, Self::Chain(_))

@@ -20,7 +20,6 @@ use crate::queues::{Closed, Fifo, Mailbox};
 pub(crate) struct Mailboxes {
     pub(crate) core: Mailbox<Inbox>,
     pub(crate) workers: Workers,
-    pub(crate) prompt: Fifo<(Epoch, tidewater_validator::Job)>,
     /// Blocks whose receipts can be given, with their signatures unless they are anchored.
     pub(crate) receipts: Fifo<(BlockResults, Option<Verified<CertifiedResults>>)>,
     pub(crate) votes: Fifo<VotingRecord>,
@@ -39,7 +38,6 @@ impl Mailboxes {
             core: Mailbox::default(),
             workers: Workers::new(cores),
             receipts: Fifo::default(),
-            prompt: Fifo::default(),
             votes: Fifo::default(),
             writes: Fifo::default(),
             executions: Fifo::default(),
@@ -73,7 +71,6 @@ impl Mailboxes {
         self.core.close();
         self.workers.close();
         self.receipts.close();
-        self.prompt.close();
         self.votes.close();
         self.writes.close();
         self.executions.close();

@@ -1,20 +1,19 @@
 //! The one thread that owns the state machine. It never waits for a disk, a socket or a client,
 //! except between two epochs, when it has no machine.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::{Block, Epoch, Lane, Now, Recipients, Uptime, ValidatorIndex};
 use tidewater_replica::Error;
 use tidewater_validator::{
-    Action, Carryover, Config, Contact, Event, Execution, Input, Job, LossMessage, Machine, Message,
+    Action, Carryover, Config, Contact, Event, Execution, Input, LossMessage, Machine, Message,
     Restored, Validator, Write,
 };
 use tokio::sync::watch;
 
 use super::too_old::Mute;
-use super::{Stop, TooOld, gathering, peers};
+use super::{Stop, TooOld, peers};
 use crate::clients::queries::Progress;
 use crate::identity::Seat;
 use crate::mailboxes::{Arrival, Hold};
@@ -95,8 +94,6 @@ pub(crate) struct Core<'a> {
     has_recalled: bool,
     inquiry: Option<LossInquiry>,
     actions: Vec<Action>,
-    /// The checks that it makes itself, one after each turn, and since when they wait.
-    checks: VecDeque<(Job, Instant)>,
     published_at: Uptime,
     publish_at: Uptime,
     /// Set once the machine has asked to be stopped.
@@ -126,7 +123,6 @@ impl<'a> Core<'a> {
             parts,
             progress,
             actions: Vec::new(),
-            checks: VecDeque::new(),
             published_at: Uptime(0),
             publish_at: Uptime(0),
             ending: None,
@@ -155,7 +151,6 @@ impl<'a> Core<'a> {
             if let Some(ending) = self.ending.take() {
                 return Err(Stop::Failed(ending));
             }
-            arrivals.extend(self.check());
             let wake_at = self.machine.next_wake().min(self.publish_at);
             let deadline = Instant::now() + wake_at.since(self.parts.clock.now().uptime);
             self.parts.mailboxes.core.take_before(deadline, |inbox| {
@@ -183,12 +178,6 @@ impl<'a> Core<'a> {
         }
     }
 
-    fn check(&mut self) -> Option<Arrival> {
-        let ((job, queued), committee) = (self.checks.pop_front()?, &self.seat.committee);
-        let outcome = self.parts.metrics.time_work(job.kind(), queued, || job.run(committee));
-        Some(Arrival::Answer(committee.epoch(), Input::Done(outcome), None))
-    }
-
     /// The frames and batches of one turn share a wake-up of each thread that they go to.
     fn flush(&self) {
         self.parts.links.flush();
@@ -211,7 +200,6 @@ impl<'a> Core<'a> {
             self.machines.make(&self.seat, &parts.memory.read(), restored, parts.clock.now());
         (self.tracer, self.publish_at) = (Tracer::new(self.seat.me()), Uptime(0));
         self.members = Members::new(&self.seat, parts.release());
-        self.checks.clear();
         let committee = &self.seat.committee;
         tracing::info!(
             epoch = %committee.epoch(),
@@ -329,13 +317,6 @@ impl<'a> Core<'a> {
         match action {
             Action::Send { .. } if self.inquiry.is_some() => {}
             Action::Send { to, message } => peers::send(self.parts, &self.seat, &to, &message),
-            Action::Run(job)
-                if mode() == 2 && job.is_routine()
-                    && self.checks.len() < gathering::checks_on_core(&self.seat.committee) =>
-            {
-                self.checks.push_back((job, Instant::now()))
-            }
-            Action::Run(job) if mode() == 1 && job.origin().is_none() => mailboxes.prompt.push((epoch, job)),
             Action::Run(job) => mailboxes.workers.push_job(job, epoch, hold),
             Action::Persist(record) => mailboxes.votes.push(record),
             Action::Write(write @ Write::Batch(_)) => {
@@ -420,8 +401,4 @@ impl<'a> Core<'a> {
         ));
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }
-}
-
-fn mode() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 4 % 3
 }

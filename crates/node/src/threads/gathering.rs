@@ -18,14 +18,6 @@ pub(super) fn poll_gaps(committee: &Committee) -> [Duration; 3] {
     POLLS_PER_BLOCK.map(|polls| interval / polls)
 }
 
-/// How many routine checks may wait for the core thread, and not for a worker: one block's. That saves
-/// two wake-ups each, which take longer than a pairing on a busy host. With short intervals they
-/// would take too much of that thread.
-pub(super) fn checks_on_core(committee: &Committee) -> usize {
-    let is_long = committee.parameters().block_interval() >= Duration::from_millis(40);
-    4 * usize::from(is_long)
-}
-
 /// Between two syncs of the main log: five milliseconds for 100 validators.
 pub(super) fn sync_gap(committee_size: usize) -> Duration {
     Duration::from_micros(50) * weight(committee_size)
