@@ -2,7 +2,6 @@
 //! peers, auditors and the scrub all use it, and whatever fails is noted for repair.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,47 +13,16 @@ use tidewater_protocol::{Cut, CutNumber, Duty, Height, PieceSet};
 use tidewater_storage::disk::Caching;
 use tidewater_storage::{Error, Store};
 
+use crate::archive::MAX_DOUBTS;
 use crate::pieces::{Gatherer, Reach, Slice, SliceRequest};
 use crate::read_ahead::ReadAhead;
 use crate::{
-    Archive, Chunk, Description, Excerpt, FileId, FileKind, Lack, Movements, Pages, Peers, Shelf,
-    Standing, Table, at_once,
+    Archive, Chunk, Excerpt, FileId, FileKind, Lack, Movements, Pages, Peers, Shelf, Standing,
+    Table, at_once,
 };
 
 /// Each remembers up to 512 kB of its hashes and indexes.
 const OPEN_CHUNKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
-/// The most failures, and the most uses, to remember. Others are noted by the next reader that meets them.
-const MAX_FAILURES: usize = 1_024;
-
-/// The archive, as readers see it. It is not trusted.
-pub trait Remote: Send + Sync {
-    /// A part of a file. One that is not there is [`io::ErrorKind::NotFound`].
-    fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Bytes>;
-
-    /// The chunks that it lists among the [`GROUP_CUTS`](crate::GROUP_CUTS) cuts of a group.
-    fn list(&self, group: u64) -> Result<BTreeSet<FileId>, Error>;
-
-    /// The newest of its checkpoints before cut `end` that has not been spoiled. It is not verified.
-    fn checkpoint_before(
-        &self,
-        _end: CutNumber,
-    ) -> Result<Option<(CutNumber, Description)>, Error> {
-        Ok(None)
-    }
-
-    /// The archive itself, which also keeps pieces.
-    fn as_archive(&self) -> Option<&Archive> {
-        None
-    }
-
-    /// Whether this is the place that its operator has marked, and not a bare mount point.
-    fn is_marked(&self) -> bool {
-        true
-    }
-
-    /// Says that a reader could not use its copy of a chunk.
-    fn doubt(&self, _id: FileId) {}
-}
 
 /// Where a copy of a file is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -92,7 +60,7 @@ pub struct Replay {
 pub struct History {
     shelf: Shelf,
     table: Table,
-    archive: Option<Arc<dyn Remote>>,
+    archive: Option<Arc<Archive>>,
     standing: Standing,
     peers: Arc<Peers>,
     gatherer: Arc<Gatherer>,
@@ -114,14 +82,15 @@ pub struct History {
 
 impl History {
     /// Opens the history on `shelf`. The archive is not asked for anything yet.
-    pub fn open(shelf: Shelf, archive: Option<Arc<dyn Remote>>) -> Self {
+    pub fn open(shelf: Shelf, archive: Option<Arc<Archive>>) -> Self {
         let (table, open) = (Table::open(shelf.clone()), LruCache::sparse(OPEN_CHUNKS).into());
         let (peers, gatherer, coded, ahead, movements, failures, archiving) = Default::default();
+        let (standing, used, gathering, replay) = Default::default();
         Self {
             shelf,
             table,
             archive,
-            standing: Standing::default(),
+            standing,
             peers,
             gatherer,
             coded,
@@ -129,16 +98,16 @@ impl History {
             ahead,
             movements,
             failures,
-            used: Mutex::default(),
-            gathering: Mutex::default(),
-            replay: Mutex::default(),
+            used,
+            gathering,
+            replay,
             archiving,
         }
     }
 
     /// The same in a store's folder. A cut may go as far into the disk's reserve as commits, because
     /// it is how the write log gets trimmed.
-    pub fn beside(store: &Store, archive: Option<Arc<dyn Remote>>) -> Arc<Self> {
+    pub fn beside(store: &Store, archive: Option<Arc<Archive>>) -> Arc<Self> {
         let shelf = Shelf::new(store.disk(), store.options().reserve_bytes / 2);
         Arc::new(Self::open(shelf, archive))
     }
@@ -164,7 +133,7 @@ impl History {
     }
 
     /// The archive, if there is one.
-    pub fn archive(&self) -> Option<&dyn Remote> {
+    pub fn archive(&self) -> Option<&Archive> {
         self.archive.as_deref()
     }
 
@@ -242,16 +211,8 @@ impl History {
     pub fn pages(&self, id: FileId, place: Place, caching: Caching) -> Option<Pages> {
         Some(match place {
             Place::Shelf => self.shelf.pages(id, caching),
-            Place::Archive
-                if caching == Caching::Allowed
-                    && let Some(archive) = self.archive()?.as_archive() =>
-            {
-                archive.pages_for_clients(id)
-            }
-            Place::Archive => {
-                let archive = self.archive.clone()?;
-                Pages::new(id, move |range| archive.read(id, range, caching))
-            }
+            Place::Archive if caching == Caching::Allowed => self.archive()?.pages_for_clients(id),
+            Place::Archive => self.archive()?.pages(id, caching),
             Place::Pieces => self.gatherer.pages(id, Reach::Near),
         })
     }
@@ -322,7 +283,7 @@ impl History {
         let ahead = if may_cache { self.ahead.clone() } else { Arc::default() };
         let pages = match self.archive.clone().filter(|_| reads_ahead) {
             _ if reads_ahead && place == Place::Pieces => self.gatherer.pages(id, Reach::Ahead),
-            Some(archive) => Pages::new(id, move |range| ahead.read(&*archive, id, range, caching)),
+            Some(archive) => Pages::new(id, move |range| ahead.read(&archive, id, range, caching)),
             None => self.pages(id, place, caching).expect("only a place that exists is tried"),
         };
         let chunk = Arc::new(Chunk::open(pages)?);
@@ -384,8 +345,7 @@ impl History {
     pub fn slices(&self, request: SliceRequest) -> Vec<Slice> {
         let (Coded { duty, served, .. }, stripe) = (*self.coded.lock(), request.stripe);
         let exists = !stripe.range().is_empty() && self.is_known(stripe.chunk).unwrap_or(false);
-        let archive = self.archive().and_then(Remote::as_archive);
-        let Some(archive) = archive.filter(|_| exists) else { return Vec::new() };
+        let Some(archive) = self.archive().filter(|_| exists) else { return Vec::new() };
         let read = |&piece: &u8| {
             let slice = archive.slice(stripe, piece, Caching::Allowed).ok();
             if slice.is_none() && duty.pieces.contains(piece) && self.is_coded(stripe.chunk) {
@@ -414,14 +374,14 @@ impl History {
         }
         self.archive.iter().filter(|_| place == Place::Archive).for_each(|it| it.doubt(id));
         let mut failures = self.failures.lock();
-        if failures.len() < MAX_FAILURES {
+        if failures.len() < MAX_DOUBTS {
             failures.insert((id, place));
         }
     }
 
     fn note_use(&self, id: FileId) {
         let mut used = self.used.lock();
-        if used.len() < MAX_FAILURES {
+        if used.len() < MAX_DOUBTS {
             used.insert(id);
         }
     }

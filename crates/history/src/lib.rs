@@ -38,7 +38,7 @@ pub use at_once::{at_once, in_waves};
 pub use checkpoint::{Checkpoint, Description, Files, Manifest, Offer, Root};
 pub use chunk::{Chunk, ChunkWriter};
 pub use file_id::{FileId, FileKind};
-pub use history::{History, Place, Remote, Replay};
+pub use history::{History, Place, Replay};
 pub use movements::Movements;
 pub use pages::{Excerpt, PAGE_BYTES, PageWriter, Pages, Source};
 pub use peers::{Part, Peers};

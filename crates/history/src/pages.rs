@@ -31,8 +31,6 @@ const HASHED_TOGETHER_BYTES: usize = page_hashes::LANES * PAGE;
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 /// A longer read is of payload, and would only push hashes and indexes out.
 const MOST_PAGES_TO_CACHE: u64 = 3;
-/// A whole file is read in steps of this size, which keep a distant store busy.
-const STEP_BYTES: u64 = 4 << 20;
 
 /// Where a file's bytes come from. It is not trusted.
 pub trait Source: Send + Sync {
@@ -223,6 +221,9 @@ pub struct Pages {
 }
 
 impl Pages {
+    /// A whole file is read in steps of this size, which keep a distant store busy.
+    pub const STEP_BYTES: u64 = 4 << 20;
+
     /// Opens the file `id`, without reading anything yet.
     pub fn new(id: FileId, source: impl Source + 'static) -> Self {
         Self {
@@ -305,10 +306,8 @@ impl Pages {
     }
 
     fn steps(&self) -> impl Iterator<Item = Range<u64>> + use<> {
-        let end = self.id.size_bytes.max(1);
-        (0..end)
-            .step_by(STEP_BYTES as usize)
-            .map(move |it| it..end.min(it.saturating_add(STEP_BYTES)))
+        let (end, step) = (self.id.size_bytes.max(1), Self::STEP_BYTES);
+        (0..end).step_by(step as usize).map(move |it| it..end.min(it.saturating_add(step)))
     }
 
     /// The whole file in order, a few megabytes at a time. Each part is whole pages.
@@ -326,13 +325,14 @@ impl Pages {
         let parts = self.parts_in_waves().collect::<Result<Vec<_>, _>>()?;
         let source = move |Range { start, end }: Range<u64>| {
             let cut_out = |number: u64| {
-                let (part, offset) = (&parts[number as usize], number * STEP_BYTES);
+                let (part, offset) = (&parts[number as usize], number * Self::STEP_BYTES);
                 part.slice(
                     start.saturating_sub(offset) as usize..part.len().min((end - offset) as usize),
                 )
             };
-            let mut slices =
-                Vec::from_iter((start / STEP_BYTES..end.div_ceil(STEP_BYTES)).map(cut_out));
+            let mut slices = Vec::from_iter(
+                (start / Self::STEP_BYTES..end.div_ceil(Self::STEP_BYTES)).map(cut_out),
+            );
             Ok(if slices.len() == 1 { slices.remove(0) } else { slices.concat().into() })
         };
         Ok(Self { is_held: true, ..Self::new(self.id, source) })

@@ -73,14 +73,8 @@ struct State {
 impl Default for Peers {
     fn default() -> Self {
         let (wanted, held_bytes, delivered_bytes, patience, are_silent) = Default::default();
-        let state = State {
-            wanted,
-            held: LruCache::unbounded(),
-            held_bytes,
-            delivered_bytes,
-            patience,
-            are_silent,
-        };
+        let held = LruCache::unbounded();
+        let state = State { wanted, held, held_bytes, delivered_bytes, patience, are_silent };
         Self { state: state.into(), changed: Condvar::new() }
     }
 }

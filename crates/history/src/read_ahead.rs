@@ -12,7 +12,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tidewater_storage::disk::Caching;
 
-use crate::{FileId, Remote};
+use crate::{Archive, FileId};
 
 /// A store sends this much in about the time that it takes to begin.
 const STRETCH_BYTES: u64 = 2 << 20;
@@ -34,7 +34,7 @@ impl Default for ReadAhead {
 impl ReadAhead {
     pub fn read(
         &self,
-        archive: &dyn Remote,
+        archive: &Archive,
         id: FileId,
         range: Range<u64>,
         caching: Caching,
@@ -56,17 +56,15 @@ impl ReadAhead {
     /// One who has read the stretch before gets the next two in the same round trip.
     fn fetch(
         &self,
-        remote: &dyn Remote,
+        archive: &Archive,
         (id, start): (FileId, u64),
         caching: Caching,
     ) -> io::Result<Bytes> {
         let range = |start: u64| start..id.size_bytes.min(start + STRETCH_BYTES);
         let is_reading_on = self.0.lock().contains(&(id, start.wrapping_sub(STRETCH_BYTES)));
-        let Some(archive) =
-            remote.as_archive().filter(|_| is_reading_on && caching == Caching::Allowed)
-        else {
-            return remote.read(id, range(start), caching);
-        };
+        if !is_reading_on || caching == Caching::Bypassed {
+            return archive.read(id, range(start), caching);
+        }
         let starts = (start..id.size_bytes).step_by(STRETCH_BYTES as usize).take(3);
         let starts =
             Vec::from_iter(starts.filter(|&it| it == start || !self.0.lock().contains(&(id, it))));

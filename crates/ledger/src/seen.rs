@@ -32,7 +32,7 @@ pub fn fingerprint(id: &TransferId) -> Fingerprint {
 }
 
 /// One second of deadlines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Bucket(pub u64);
 

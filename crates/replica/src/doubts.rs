@@ -7,11 +7,14 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidewater_history::{FileId, FileKind, History};
 use tidewater_protocol::{Cut, Timestamp};
 use tidewater_storage::{Error, Store};
+use tidewater_validator::Missing;
 
 use crate::rounds::{Bookmark, Rounds};
 
 /// Reviews and the scrub wait while so many files are in doubt.
 const ENOUGH_DOUBTS: usize = 1_024;
+/// The most missing things to remember. Others are reported by the next reader that meets them.
+const MAX_MISSING: usize = 4_096;
 
 /// Why a file is in doubt. The gravest is last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,8 +43,9 @@ impl Doubt {
 }
 
 /// For use on any thread. No call waits for the archive.
-pub(crate) struct Doubts(Mutex<State>);
+pub(crate) struct Doubts(Mutex<State>, Mutex<Vec<Missing>>);
 
+#[derive(Default)]
 struct State {
     files: BTreeMap<FileId, Doubt>,
     /// A review that begins now would meet these demands, and the last has met those.
@@ -98,21 +102,28 @@ impl Doubts {
     pub fn load(store: &Store, history: &History) -> Self {
         let saved: Notes = store.repair_notes().ok().flatten().unwrap_or_default();
         let mut state = State {
-            files: BTreeMap::new(),
             demanded: Demands { urgent: 1, turn: 0 },
-            met: Demands::default(),
-            unlisted_blocks: 0,
             is_filled: history.table().count() == 0,
-            history_bytes: 0,
-            reviewed_since: None,
             rounds: Rounds::resume(saved.bookmark),
-            must_replay: false,
             saved: saved.clone(),
+            ..State::default()
         };
         // The table may have lost its end. Those cuts are then made anew.
         let named = saved.spoiled.into_iter().filter(|id| id.number.0 < history.table().count());
         named.for_each(|id| state.raise(history, id, Cause::FailedCheck));
-        Self(state.into())
+        Self(state.into(), Mutex::default())
+    }
+
+    /// Notes something of the write log that peers can supply.
+    pub fn report(&self, lost: Missing) {
+        let mut missing = self.1.lock();
+        if missing.len() < MAX_MISSING && !missing.contains(&lost) {
+            missing.push(lost);
+        }
+    }
+
+    pub fn take_missing(&self) -> Vec<Missing> {
+        std::mem::take(&mut self.1.lock())
     }
 
     /// Whether the last run had [given up](Self::give_up_on_peers).

@@ -232,7 +232,9 @@ impl Executor {
     }
 
     fn compare_with_certified(&self, ours: &Handover) {
-        if let Some(certified) = self.shared.epochs.read().handovers_after(ours.epoch - 1).first() {
+        if let Some(certified) =
+            self.shared.durable.epochs().handovers_after(ours.epoch - 1).first()
+        {
             assert_eq!(*ours, certified.statement, "this ledger has diverged from a quorum's");
         }
     }

@@ -154,17 +154,17 @@ impl Shared {
 
     /// Of a batch, in any epoch.
     fn longest_lifetime(&self) -> std::time::Duration {
-        let epochs = self.epochs.read();
+        let epochs = self.durable.epochs();
         let later = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement.configuration);
         let lifetimes = later.map(|it| it.parameters.max_batch_lifetime());
-        lifetimes.fold(self.first_lifetime, Ord::max)
+        lifetimes.fold(epochs.first().parameters().max_batch_lifetime(), Ord::max)
     }
 
     /// The batch of an executed block. Peers are asked for one that cannot be read.
     pub fn committed_batch(&self, header: &BatchHeader) -> Option<Batch> {
         let batch = self.batch(header.digest());
         if batch.is_none() {
-            self.report(Missing::Batch(*header));
+            self.doubts.report(Missing::Batch(*header));
         }
         batch
     }
@@ -185,10 +185,10 @@ impl Shared {
 
     /// Reports what keeps the write log from giving the commit that starts at `from`.
     pub fn report_damaged_commit(&self, from: Height) {
-        let last = self.durable_height().min(from + MAX_DAMAGED_STRETCH);
+        let last = self.durable.height().min(from + MAX_DAMAGED_STRETCH);
         let is_lost = |height: &Height| self.found(self.store.block(*height)).is_none();
         if from <= last {
-            self.report(Missing::Commit(
+            self.doubts.report(Missing::Commit(
                 (from.0..=last.0).map(Height).find(is_lost).unwrap_or(from),
             ));
         }

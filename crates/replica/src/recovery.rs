@@ -7,20 +7,22 @@
 
 use std::sync::Arc;
 
-use tidewater_history::{Caching, Checkpoint, History, Place};
-use tidewater_ledger::Ledger;
+use tidewater_history::{Checkpoint, History};
 use tidewater_protocol::{Commit, Committee, CutNumber, Epochs, Height, Verified};
-use tidewater_storage::{Error, Store, Uncommitted};
+use tidewater_storage::{Error, Store, Uncommitted, VotingEntry};
 use tidewater_validator::Restored;
 
 use crate::checkpoint::{self, Checkpoints, LoadError, State};
 use crate::doubts::Doubts;
-use crate::repair::{reads_back, way_to_remake};
+use crate::repair::{Findings, reads_back, way_to_remake};
 use crate::restoring::{restore, take_votes};
 use crate::shared::{Shared, unless_fatal};
 use crate::uncut::Uncut;
 use crate::upcoming::{PARTS_OF_CACHE, Upcoming};
-use crate::{Cutter, Executor, Keeper, LogWriter, Opening, Reader, VoteWriter, replay};
+use crate::writer::Durable;
+use crate::{
+    Cutter, Executor, Keeper, LogWriter, Opening, OpeningCheck, Reader, VoteWriter, replay,
+};
 
 /// A recovered replica, to be taken apart.
 pub struct Replica {
@@ -49,7 +51,8 @@ impl Replica {
         founders: Arc<Committee>,
         opening: &dyn Opening,
     ) -> Result<Self, Error> {
-        Self::recover(store, history, founders, opening, false, None)
+        Recovery { store, history, founders, opening, will_run: false, longest_replay_bytes: None }
+            .run()
     }
 
     /// The same for a validator that is about to run. If it would have to replay more than
@@ -61,7 +64,7 @@ impl Replica {
         opening: &dyn Opening,
         longest_replay_bytes: Option<u64>,
     ) -> Result<Self, Error> {
-        Self::recover(store, history, founders, opening, true, longest_replay_bytes)
+        Recovery { store, history, founders, opening, will_run: true, longest_replay_bytes }.run()
     }
 
     /// Whether there are peers, and the last run has not waited for them in vain.
@@ -69,70 +72,52 @@ impl Replica {
         Epochs::assume(founders.clone(), store.handovers()).newest().size() > 1
             && !Doubts::must_replay(store)
     }
+}
 
-    fn recover(
-        store: Store,
-        history: Arc<History>,
-        founders: Arc<Committee>,
-        opening: &dyn Opening,
-        will_run: bool,
-        longest_replay_bytes: Option<u64>,
-    ) -> Result<Self, Error> {
-        let attempt = |voids_early_declarations| {
-            let (store, history, founders) = (store.clone(), history.clone(), founders.clone());
-            Self::attempt(
-                store,
-                history,
-                founders,
-                opening,
-                will_run,
-                longest_replay_bytes,
-                voids_early_declarations,
-            )
-        };
-        match attempt(false) {
+/// What a start leaves to repair.
+pub(crate) struct Start {
+    /// Says whether another start could read the opening balances.
+    pub can_read_opening: Arc<OpeningCheck>,
+    /// It has not replayed up to this height, since peers should be quicker.
+    pub left_to_peers: Height,
+    /// The block up to which it had to replay chunks, if it could not.
+    pub unreplayed: Option<Height>,
+}
+
+struct Recovery<'a> {
+    store: Store,
+    history: Arc<History>,
+    founders: Arc<Committee>,
+    opening: &'a dyn Opening,
+    will_run: bool,
+    longest_replay_bytes: Option<u64>,
+}
+
+impl Recovery<'_> {
+    fn run(&self) -> Result<Replica, Error> {
+        match self.attempt(false) {
             // Only its checkpoints tell which release has upgraded an early network.
-            Err(Error::Forked(_)) if founders.configuration().is_early() => attempt(true),
+            Err(Error::Forked(_)) if self.founders.configuration().is_early() => self.attempt(true),
             recovered => recovered,
         }
     }
 
-    fn attempt(
-        store: Store,
-        history: Arc<History>,
-        founders: Arc<Committee>,
-        opening: &dyn Opening,
-        will_run: bool,
-        longest_replay_bytes: Option<u64>,
-        voids_early_declarations: bool,
-    ) -> Result<Self, Error> {
+    fn attempt(&self, voids_early_declarations: bool) -> Result<Replica, Error> {
+        let &Self { ref store, ref history, ref founders, opening, will_run, .. } = self;
         let (voting_log, voting_history) = store.open_voting_log()?;
         let mut votes = voting_history.entries;
         let voting_records = take_votes(&mut votes, store.epoch());
         let epochs = Epochs::assume(founders.clone(), store.handovers());
         let known_cuts = history.table().count();
-        let longest = longest_replay_bytes.filter(|_| Self::may_turn_to_peers(&store, &founders));
-        let prefers_peers = |from| longest.is_some_and(|it| replay::is_long(&history, from, it));
-        let begin = |(checkpoints, state): (_, Option<State>)| -> Result<_, Error> {
-            let genesis = || Ok(State::at_genesis(opening.ledger(&founders)?));
-            let State { mut ledger, tail, recent, anchor, own_past, files } =
-                state.map_or_else(genesis, Ok::<_, Error>)?;
-            if voids_early_declarations {
-                ledger.void_early_movers_declarations();
-            }
-            unless_fatal(history.table().adopt(&tail))?;
-            let next_cut = CutNumber(tail.count());
-            let shared = share(&store, &history, &founders, &epochs, ledger, next_cut, checkpoints);
-            *shared.own_past.lock() = own_past;
-            let executor = Executor::new(shared.clone(), votes.clone());
-            let cutter = Cutter::new(shared.clone(), tail, recent, files);
-            Ok((shared, executor, cutter, anchor))
-        };
+        let longest =
+            self.longest_replay_bytes.filter(|_| Replica::may_turn_to_peers(store, founders));
+        let prefers_peers = |from| longest.is_some_and(|it| replay::is_long(history, from, it));
+        let begin = |loaded| self.begin(loaded, &epochs, &votes, voids_early_declarations);
         // A conversion carries on from checkpoints that have no proof of commit.
         let newest = epochs.newest().as_ref();
         let ordering = Some(newest).filter(|it| will_run || !it.configuration().is_former());
-        let load = || begin(newest_state(&store, &history, newest, ordering, &prefers_peers)?);
-        remake_lost_state(&store, &history, opening, ordering, begin)?;
+        let load = || begin(newest_state(store, history, newest, ordering, &prefers_peers)?);
+        remake_lost_state(store, history, opening, ordering, begin)?;
         let (mut shared, mut executor, mut cutter, mut anchor) = load()?;
         if let Some(end) = early_blocks_in_the_log(&shared, &epochs).filter(|_| will_run) {
             replay::run(&shared, &mut executor, &mut cutter, end)?;
@@ -140,13 +125,13 @@ impl Replica {
             (shared, executor, cutter, anchor) = load()?;
         }
         if let Some(anchor) = &anchor {
-            unless_fatal(store_if_lacking(&store, anchor))?;
+            unless_fatal(store_if_lacking(store, anchor))?;
         }
-        let mut unreplayed = None;
+        let (mut left_to_peers, mut unreplayed) = Default::default();
         let (goal, target) = (replay::goal(&shared), shared.checkpoints.target());
         if target.is_some() || (goal.is_some() && prefers_peers(shared.executed_height())) {
             let heights = [goal.map(|(goal, _)| goal), target.map(|it| it.height())];
-            *shared.left_to_peers.lock() = heights.into_iter().flatten().max().unwrap_or_default();
+            left_to_peers = heights.into_iter().flatten().max().unwrap_or_default();
             tracing::info!("asking peers for a checkpoint, in place of a long replay");
         } else if let Some((goal, its_anchor)) = goal {
             if replay::run(&shared, &mut executor, &mut cutter, goal)? {
@@ -161,8 +146,8 @@ impl Replica {
 
         let restored = restored_at(&shared, &cutter, anchor)?;
         shared.follow_duty();
-        _ = shared.opening_check.set(opening.check());
-        Ok(Self {
+        let start = Start { can_read_opening: opening.check().into(), left_to_peers, unreplayed };
+        Ok(Replica {
             restored: Restored {
                 voting_records,
                 // Our own checkpoints are never ahead of our table.
@@ -174,8 +159,42 @@ impl Replica {
             executor,
             reader: Reader::new(shared.clone()),
             cutter,
-            keeper: Keeper::new(shared, unreplayed),
+            keeper: Keeper::new(shared, start),
         })
+    }
+
+    /// From a checkpoint's state, or else from genesis.
+    fn begin(
+        &self,
+        (checkpoints, state): (Checkpoints, Option<State>),
+        epochs: &Epochs,
+        later_votes: &[VotingEntry],
+        voids_early_declarations: bool,
+    ) -> Result<Begun, Error> {
+        let Self { store, history, founders, opening, .. } = self;
+        let State { mut ledger, tail, recent, anchor, own_past, files } =
+            state.map_or_else(|| opening.ledger(founders).map(State::at_genesis), Ok)?;
+        if voids_early_declarations {
+            ledger.void_early_movers_declarations();
+        }
+        unless_fatal(history.table().adopt(&tail))?;
+        let shared = Arc::new(Shared {
+            store: store.clone(),
+            history: history.clone(),
+            durable: Durable::new(epochs.clone()),
+            outlook: Default::default(),
+            findings: Findings::new(own_past),
+            uncut: Uncut::after(CutNumber(tail.count()), *ledger.head()).into(),
+            ledger: ledger.into(),
+            turn: Default::default(),
+            upcoming: Upcoming::new(store.options().cache_bytes / PARTS_OF_CACHE),
+            fresh: Default::default(),
+            checkpoints,
+            doubts: Doubts::load(store, history),
+            coding: Default::default(),
+        });
+        let executor = Executor::new(shared.clone(), later_votes.to_vec());
+        Ok((shared.clone(), executor, Cutter::new(shared, tail, recent, files), anchor))
     }
 }
 
@@ -230,45 +249,6 @@ fn restored_at(
     Ok(Restored { unexecuted_batches, is_partial: restored.is_partial || !is_complete, ..restored })
 }
 
-fn share(
-    store: &Store,
-    history: &Arc<History>,
-    founders: &Committee,
-    epochs: &Epochs,
-    ledger: Ledger,
-    next_cut: CutNumber,
-    checkpoints: Checkpoints,
-) -> Arc<Shared> {
-    Arc::new(Shared {
-        store: store.clone(),
-        history: history.clone(),
-        first_lifetime: founders.parameters().max_batch_lifetime(),
-        opening_check: Default::default(),
-        epochs: epochs.clone().into(),
-        durable_height: Default::default(),
-        upcoming: Upcoming::new(store.options().cache_bytes / PARTS_OF_CACHE),
-        uncut: Uncut::after(next_cut, *ledger.head()).into(),
-        ledger: ledger.into(),
-        turn: Default::default(),
-        fresh: Default::default(),
-        doubts: Doubts::load(store, history),
-        coding: Default::default(),
-        mended_damage: Default::default(),
-        own_past: Default::default(),
-        checkpoints,
-        left_to_peers: Default::default(),
-        has_passed_over_archive: Default::default(),
-        undone: Default::default(),
-        is_needed_for_quorum: Default::default(),
-        hears_all_members: Default::default(),
-        lost_cuts: Default::default(),
-        is_join_outpaced: Default::default(),
-        pulses: Default::default(),
-        restart_below: Default::default(),
-        trouble: Default::default(),
-    })
-}
-
 /// The validator takes a checkpoint's anchor for stored, but a peer's is not in the write log yet.
 fn store_if_lacking(store: &Store, anchor: &Commit) -> Result<(), Error> {
     let is_stored = anchor.blocks.iter().all(|it| matches!(store.block(it.height()), Ok(Some(_))))
@@ -308,10 +288,8 @@ fn newest_state(
         return Ok((checkpoints, None));
     }
     let Some(archive) = history.archive() else { return Ok((checkpoints, None)) };
-    let pages =
-        |file| history.pages(file, Place::Archive, Caching::Bypassed).expect("there is one");
     let (table, end) = (history.table(), CutNumber(history.table().count()));
-    let taken = checkpoint::take_from_archive(store, table, (archive, pages), committee, end);
+    let taken = checkpoint::take_from_archive(store, table, archive, committee, end);
     let state = unless_fatal(taken)?.flatten().and_then(|checkpoint| load(&checkpoint).ok());
     Ok((Checkpoints::read(store)?, state))
 }

@@ -16,7 +16,7 @@ pub(crate) fn goal(shared: &Shared) -> Option<(Height, Option<Commit>)> {
     let (store, last) = (&shared.store, shared.history.table().newest()?.last_height);
     let anchor = shared.anchor(last).or_else(|_| shared.anchor(last.next()));
     let (goal, anchor) = anchor.map_or((store.root_height(), None), |anchor| (last, anchor));
-    let is_in_log = |height| shared.is_in_log(Height(height)).unwrap_or(false);
+    let is_in_log = |height| shared.store.holds_whole_block(Height(height)).unwrap_or(false);
     let is_needed = !(shared.executed_height().next().0..=goal.0).all(is_in_log);
     is_needed.then_some((goal, anchor))
 }
@@ -49,7 +49,8 @@ pub(crate) fn run(
         let cut = shared.found(shared.history.table().by_height(height));
         if let Some(cut) = cut.filter(|cut| cut.first_height == height) {
             fetched.into_iter().try_for_each(|id| shared.history.shelf().remove(id))?;
-            let is_in_log = [height, cut.last_height].map(|it| shared.is_in_log(it).ok());
+            let is_in_log =
+                [height, cut.last_height].map(|it| shared.store.holds_whole_block(it).ok());
             fetched = match is_in_log {
                 [Some(true), Some(true)] => None,
                 _ => fetch(&shared.history, FileId::chunk(&cut))?,

@@ -1,7 +1,5 @@
 //! What a validator starts an epoch from.
 
-use std::sync::atomic::Ordering;
-
 use tidewater_protocol::{Commit, Epoch, Height, Verified};
 use tidewater_storage::{Error, Store, VotingEntry};
 use tidewater_validator::Restored;
@@ -18,7 +16,7 @@ pub(crate) fn restore(
     shared: &Shared,
     checkpoints_commit: Option<Verified<Commit>>,
 ) -> Result<Restored, Error> {
-    let (store, epochs) = (&shared.store, shared.epochs.read().clone());
+    let (store, epochs) = (&shared.store, shared.durable.epochs().clone());
     let (head, handover) = {
         let ledger = shared.ledger.read();
         (*ledger.head(), ledger.head_handover())
@@ -36,8 +34,7 @@ pub(crate) fn restore(
         commits: Vec::from_iter(checkpoints_commit),
         ..Restored::default()
     };
-    let newest = add_stored_blocks(store, &mut restored)?;
-    shared.durable_height.store(newest.0, Ordering::Release);
+    shared.durable.begin_epoch_at(add_stored_blocks(store, &mut restored)?);
     Ok(restored)
 }
 
@@ -48,7 +45,7 @@ fn compare_with_next_handover(shared: &Shared) -> Result<(), Error> {
         let ledger = shared.ledger.read();
         (*ledger.head(), ledger.governance().epoch())
     };
-    let next = shared.epochs.read().handovers_after(epoch).first().map(|it| it.statement.last);
+    let next = shared.durable.epochs().handovers_after(epoch).first().map(|it| it.statement.last);
     let Some(last) = next else { return Ok(()) };
     let stored = unless_fatal(shared.store.block(last.height))?.flatten();
     let is_forked =

@@ -18,6 +18,7 @@ pub(crate) struct Bookmark {
     next: u64,
 }
 
+#[derive(Default)]
 pub(crate) struct Rounds {
     bookmark: Bookmark,
     /// The cuts that are being read.

@@ -4,13 +4,13 @@
 //! meanwhile, and nobody must count on this copy from then on.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_history::FileId;
 use tidewater_protocol::{CutNumber, Height};
 use tidewater_validator::{Input, Missing};
 
+use crate::pulses::Pulses;
 use crate::repair::is_overdue;
 use crate::shared::Shared;
 use crate::uncut::LONGEST_CUT;
@@ -18,6 +18,7 @@ use crate::uncut::LONGEST_CUT;
 /// Says how much history is lacking, and which parts peers should be asked for.
 pub struct Tally {
     shared: Arc<Shared>,
+    pulses: Arc<Pulses>,
     /// What the validator was last told.
     told_blocks: Option<u64>,
     told_turn: u64,
@@ -28,14 +29,18 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub(crate) fn new(shared: Arc<Shared>, unreplayed: Option<Height>) -> Self {
-        Self { shared, told_blocks: None, told_turn: 0, unreplayed, is_hung: false }
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        pulses: Arc<Pulses>,
+        unreplayed: Option<Height>,
+    ) -> Self {
+        Self { shared, pulses, told_blocks: None, told_turn: 0, unreplayed, is_hung: false }
     }
 
     /// History is not whole while repair or the scrub hangs, as on a read that never ends. Call it every few seconds.
     /// `now` is by any clock that never goes back.
     pub fn watch_repair(&mut self, now: Duration) {
-        let was_hung = std::mem::replace(&mut self.is_hung, self.shared.pulses.is_any_hung(now));
+        let was_hung = std::mem::replace(&mut self.is_hung, self.pulses.is_any_hung(now));
         if self.is_hung && !was_hung {
             tracing::error!("the check of history hangs, so it is not whole");
             self.shared.doubts.on_stuck();
@@ -58,10 +63,10 @@ impl Tally {
         }
         // After a start that was impatient, the next would be so too.
         let is_freed = self.unreplayed > Some(self.shared.executed_height())
-            && !self.shared.has_passed_over_archive.load(Relaxed)
+            && !self.shared.outlook.now().has_passed_over_archive
             && self.has_all_blocks()
             && !self.shared.store.is_full();
-        let has_fetched = *self.shared.restart_below.lock() > self.shared.executed_height();
+        let has_fetched = self.shared.findings.read().restart_below > self.shared.executed_height();
         if self.unreplayed.take_if(|_| is_freed).is_some() || has_fetched {
             news.push(Input::Restartable);
         }
@@ -74,19 +79,20 @@ impl Tally {
     }
 
     fn is_log_lacking(&self) -> bool {
-        *self.shared.mended_damage.lock() != Some(self.shared.store.damage_count())
+        self.shared.outlook.now().mended_damage != Some(self.shared.store.damage_count())
     }
 
     /// About how many blocks must be fetched or checked before history is whole.
     pub fn lacking_blocks(&self) -> u64 {
-        let Shared { history, doubts, own_past, .. } = &*self.shared;
+        let Shared { history, doubts, findings, .. } = &*self.shared;
         let is_archive_lacking = self.is_archive_lacking();
         let is_cut_overdue = self.shared.uncut.read().cutters_lag() >= LONGEST_CUT;
+        let has_own_past = findings.read().own_past.is_some();
         let is_unsure = self.is_log_lacking()
             || is_archive_lacking
             || is_cut_overdue
             || self.is_hung
-            || own_past.lock().is_some()
+            || has_own_past
             || is_overdue(&self.shared);
         doubts.collect(history);
         let uncoded_cuts = self.shared.uncoded_cuts();

@@ -126,11 +126,11 @@ fn is_archivers_turn(shared: &Shared, cut: &Cut) -> bool {
 /// read that fails is no reason to give it up.
 fn is_in_log(shared: &Shared, cut: &Cut) -> bool {
     (cut.first_height.0..=cut.last_height.0)
-        .all(|height| shared.is_in_log(Height(height)).unwrap_or(true))
+        .all(|height| shared.store.holds_whole_block(Height(height)).unwrap_or(true))
 }
 
 fn point_at(shared: &Shared, head: &BlockResults) -> TrimPoint {
-    let lifetime = shared.epochs.read().newest().parameters().max_batch_lifetime();
+    let lifetime = shared.durable.epochs().newest().parameters().max_batch_lifetime();
     let heights = (1..=head.height.0).rev().map(Height);
     let blocks = heights.map_while(|height| shared.found(shared.store.block(height)));
     let recent = blocks.take_while(|block| block.timestamp() + lifetime >= head.timestamp);
@@ -139,7 +139,7 @@ fn point_at(shared: &Shared, head: &BlockResults) -> TrimPoint {
 
 /// The cuts of former versions are made when a folder is converted, and its old files stay.
 fn is_sealed(shared: &Shared, height: Height) -> bool {
-    let epochs = shared.epochs.read();
+    let epochs = shared.durable.epochs();
     let begun = epochs.handovers_after(Default::default()).iter().map(|it| &it.statement);
     let last = begun.take_while(|handover| handover.last.height < height).last();
     last.map_or(epochs.first().configuration(), |it| &it.configuration).is_former()

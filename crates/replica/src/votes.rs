@@ -31,7 +31,7 @@ impl VoteWriter {
         let Some(sequence) = self.unsynced.last().map(|record| record.sequence) else {
             return Ok(None);
         };
-        unless_fatal(self.log.prune(self.shared.durable_height()))?;
+        unless_fatal(self.log.prune(self.shared.durable.height()))?;
 
         let entries = self.unsynced.iter().map(|record| VotingEntry {
             epoch,

@@ -1,13 +1,41 @@
 //! Writing batches, commits and signatures to the main log.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use tidewater_protocol::{Batch, CertifiedHandover, Height};
+use parking_lot::{RwLock, RwLockReadGuard};
+use tidewater_protocol::{Batch, CertifiedHandover, Epochs, Height};
 use tidewater_storage::Error;
 use tidewater_validator::{Write, Written};
 
 use crate::shared::{Shared, unless_fatal};
+
+/// How far the disk has come.
+pub(crate) struct Durable {
+    epochs: RwLock<Epochs>,
+    height: AtomicU64,
+}
+
+impl Durable {
+    pub fn new(epochs: Epochs) -> Self {
+        Self { epochs: epochs.into(), height: AtomicU64::new(0) }
+    }
+
+    /// The handovers that are synced.
+    pub fn epochs(&self) -> RwLockReadGuard<'_, Epochs> {
+        self.epochs.read()
+    }
+
+    /// That of the newest synced commit.
+    pub fn height(&self) -> Height {
+        Height(self.height.load(Ordering::Acquire))
+    }
+
+    /// An epoch begins with what the disk holds of it.
+    pub fn begin_epoch_at(&self, height: Height) {
+        self.height.store(height.0, Ordering::Release);
+    }
+}
 
 /// Carries out [`Write`]s, as many to one sync as are waiting.
 pub struct LogWriter {
@@ -66,7 +94,7 @@ impl LogWriter {
 
     /// A try that the disk cut short has written the first few.
     fn write_handovers(&self, handovers: &[Arc<CertifiedHandover>]) -> Result<(), Error> {
-        let Shared { store, epochs, .. } = &*self.shared;
+        let Shared { store, durable: Durable { epochs, .. }, .. } = &*self.shared;
         for handover in handovers.iter().filter(|it| it.statement.epoch > store.epoch()) {
             let mut extended = epochs.read().clone();
             extended.extend((**handover).clone()).expect("the validator has verified it");
@@ -93,7 +121,7 @@ impl LogWriter {
         let Some(&newest) = commits.iter().max() else { return Ok(None) };
         let synced = staged && unless_fatal(self.shared.store.sync())?.is_some();
         if synced {
-            self.shared.durable_height.fetch_max(newest.0, Ordering::Release);
+            self.shared.durable.height.fetch_max(newest.0, Ordering::Release);
         }
         Ok(Some(Written { synced, commits, ..Written::default() }))
     }

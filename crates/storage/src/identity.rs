@@ -7,10 +7,9 @@ use tidewater_protocol::{NetworkId, codec};
 use twox_hash::XxHash3_64;
 
 use crate::Error;
-use crate::disk::{Disk, WriteMode};
+use crate::disk::{Disk, SECTOR_BYTES, WriteMode};
 use crate::names::is_own_name;
 use crate::record::FolderKey;
-use crate::record_file::SECTOR_BYTES;
 use crate::volume::draft_name;
 
 const FILE: &str = "identity";

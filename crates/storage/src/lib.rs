@@ -37,5 +37,5 @@ pub use identity::{FORMAT, Identity};
 pub use log::Recovery;
 pub use names::{is_numbered, is_own_name};
 pub use options::Options;
-pub use store::{Store, TrimPoint, Uncommitted};
+pub use store::{Store, TrimPoint, Uncommitted, page_of};
 pub use voting::{VotingEntry, VotingHistory, VotingLog};

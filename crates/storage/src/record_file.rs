@@ -3,15 +3,10 @@
 use std::sync::Arc;
 
 use crate::Error;
-use crate::disk::{Buffer, File};
+use crate::disk::{Buffer, File, SECTOR_BYTES, WRITE_BYTES};
 use crate::fuse::Fuse;
 use crate::record::{Extent, HEADER_BYTES, Header, Record, Seal};
 use crate::scan::Scan;
-
-/// What one bad sector makes unreadable.
-pub const SECTOR_BYTES: usize = 4096;
-/// A larger group goes to the kernel in parts. It would need fresh memory just when the log is late.
-const WRITE_BYTES: usize = 4 << 20;
 
 /// An open file of records. Cheap to clone.
 #[derive(Clone)]
@@ -123,10 +118,6 @@ pub struct RecordWriter {
 impl RecordWriter {
     pub fn new(file: RecordFile) -> Self {
         Self { file, size_bytes: 0, synced_bytes: 0 }
-    }
-
-    pub fn file(&self) -> &RecordFile {
-        &self.file
     }
 
     pub fn size_bytes(&self) -> u64 {

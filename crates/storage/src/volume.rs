@@ -7,11 +7,11 @@ use borsh::BorshDeserialize;
 use tidewater_protocol::codec;
 
 use crate::Error;
-use crate::disk::{Disk, File, WriteMode};
+use crate::disk::{Disk, File, SECTOR_BYTES, WriteMode};
 use crate::fuse::Fuse;
 use crate::names::{DRAFT_ENDING, is_numbered, is_own_name};
 use crate::record::{FolderKey, Record};
-use crate::record_file::{RecordFile, RecordWriter, SECTOR_BYTES};
+use crate::record_file::{RecordFile, RecordWriter};
 use crate::scan::Scan;
 
 /// Cheap to clone; clones are the same volume.
@@ -80,18 +80,21 @@ impl Volume {
         Ok(RecordWriter::new(self.records(name, file)))
     }
 
-    /// Starts a file that is to appear whole or not at all.
-    pub fn draft(&self, name: &str, mode: WriteMode) -> Result<Draft, Error> {
-        let file = self.fuse.write("create", name, || self.disk.create(&draft_name(name), mode))?;
-        Ok(Draft { writer: RecordWriter::new(self.records(name, file)), volume: self.clone() })
-    }
-
-    /// Writes a small file that holds `record` twice, so that one bad sector does not lose it.
+    /// Writes a small file that holds `record` twice, so that one bad sector does not lose it. It appears
+    /// whole or not at all.
     pub fn save_twice(&self, name: &str, record: &Record) -> Result<(), Error> {
-        let mut draft = self.draft(name, WriteMode::Buffered)?;
-        draft.writer.append_aligned(&[record], SECTOR_BYTES)?;
-        draft.writer.append(&[record])?;
-        draft.publish().map(drop)
+        let (Self { disk, fuse, .. }, draft) = (self, draft_name(name));
+        let file = fuse.write("create", name, || disk.create(&draft, WriteMode::Buffered))?;
+        let mut writer = RecordWriter::new(self.records(name, file));
+        let mut save = || {
+            writer.append_aligned(&[record], SECTOR_BYTES)?;
+            writer.append(&[record])?;
+            writer.sync()?;
+            fuse.write("rename", name, || disk.rename(&draft, name))
+        };
+        // If that fails too, the next start removes it.
+        save().inspect_err(|_| _ = disk.remove(&draft))?;
+        self.sync_names()
     }
 
     /// What [`Self::save_twice`] wrote, if there is such a file. Fails if both copies are damaged.
@@ -126,29 +129,4 @@ impl Volume {
 
 pub fn draft_name(name: &str) -> String {
     format!("{name}{DRAFT_ENDING}")
-}
-
-/// A file under a temporary name. Dropping it unpublished removes it.
-pub struct Draft {
-    pub writer: RecordWriter,
-    volume: Volume,
-}
-
-impl Draft {
-    /// Gives the file its real name, durably.
-    pub fn publish(mut self) -> Result<RecordFile, Error> {
-        self.writer.sync()?;
-        let (file, volume) = (self.writer.file(), &self.volume);
-        let name = file.name();
-        volume.fuse.write("rename", name, || volume.disk.rename(&draft_name(name), name))?;
-        volume.sync_names()?;
-        Ok(file.clone())
-    }
-}
-
-impl Drop for Draft {
-    fn drop(&mut self) {
-        // If it was published there is nothing to remove; if this fails, the next start does it.
-        let _ = self.volume.disk.remove(&draft_name(self.writer.file().name()));
-    }
 }

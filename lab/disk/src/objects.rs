@@ -43,6 +43,8 @@ pub struct ObjectRequests {
     pub puts: usize,
     /// Reads of any kind.
     pub gets: usize,
+    /// What they have asked for.
+    pub got_bytes: u64,
     /// Those that a cache may answer.
     pub cached_gets: usize,
     /// The reads that shared the round trip of another.
@@ -142,6 +144,7 @@ impl MemoryObjects {
         caching: Caching,
     ) -> io::Result<Vec<u8>> {
         self.requests.lock().gets += 1;
+        self.requests.lock().got_bytes += range.end.saturating_sub(range.start);
         self.requests.lock().cached_gets += usize::from(caching == Caching::Allowed);
         let part = |object: &Vec<u8>| {
             let [start, end] = [range.start, range.end].map(|at| object.len().min(at as usize));

@@ -162,5 +162,5 @@ impl ReadBack {
 }
 
 fn page_at(position: usize, reader: &Reader) -> Option<Vec<tidewater_replica::ProvenTransfer>> {
-    reader.log(Position(position as u64), PAGE).ok().filter(|page| !page.is_empty())
+    reader.log(Position(position as u64), PAGE, Reader::proven).ok().filter(|page| !page.is_empty())
 }

@@ -15,7 +15,7 @@ use tidewater_storage::{Error, Store};
 use super::copying::{Copier, Failure};
 use super::ending::seal_items;
 use super::{Archive, GROUP_CUTS, Item, Lack, SEALS, handover_name, numbered};
-use crate::{FileId, FileKind, History, Remote};
+use crate::{FileId, FileKind, History};
 
 /// Between two looks at the data folder, to which each chunk there adds a thousandth. It is also the
 /// rest after a failure.

@@ -15,7 +15,7 @@ use tidewater_storage::Error;
 use tidewater_storage::disk::Caching;
 
 use super::{Archive, GROUP_CUTS, HANDOVERS, Item, STATE, file_name, handover_name, table_name};
-use crate::{Chunk, Description, FileId, Remote};
+use crate::{Chunk, Description, FileId};
 
 /// How many checkpoints are tried, if the newest are spoiled.
 const MOST_TRIES: usize = 16;
@@ -229,7 +229,7 @@ impl Archive {
 /// The checkpoints before cut `end` from which a rebuild could start, newest first: those that their
 /// `cut` names. After `accept-loss`, an archive may hold others.
 pub fn named_checkpoints(
-    archive: &dyn Remote,
+    archive: &Archive,
     mut end: CutNumber,
     mut cut: impl FnMut(CutNumber) -> Result<Option<Cut>, Error>,
 ) -> impl Iterator<Item = Result<(CutNumber, Description), Error>> {

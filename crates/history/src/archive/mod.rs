@@ -36,12 +36,12 @@ pub use self::items::{Item, Items};
 use self::pool::Pool;
 pub use self::signposts::Signposts;
 pub use self::standing::Standing;
-use crate::{Description, FileId, FileKind, Pages, Remote};
+use crate::{Description, FileId, FileKind, Pages};
 
 /// How many cuts share a folder, and an object of the table.
 pub const GROUP_CUTS: u64 = 1_024;
-/// The most doubts to remember. Others are raised again by the next reader.
-const MAX_DOUBTS: usize = 1_024;
+/// The most doubts, failures or uses to remember. Others are noted by the next reader that meets them.
+pub(crate) const MAX_DOUBTS: usize = 1_024;
 
 const CHUNKS: &str = "chunks";
 const STATE: &str = "state";
@@ -294,17 +294,18 @@ impl Archive {
             }
         }))
     }
-}
 
-impl Remote for Archive {
-    fn read(&self, id: FileId, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {
+    /// A part of a file, unchecked. One that is not there is [`io::ErrorKind::NotFound`].
+    pub(crate) fn read(
+        &self,
+        id: FileId,
+        range: Range<u64>,
+        caching: Caching,
+    ) -> io::Result<Bytes> {
         self.objects.get(&self.locate(&file_name(id)), range, caching)
     }
 
-    fn list(&self, group: u64) -> Result<BTreeSet<FileId>, Error> {
-        self.list_chunks(group)
-    }
-
+    /// The newest of its checkpoints before cut `end` that has not been spoiled. It is not verified.
     fn checkpoint_before(&self, end: CutNumber) -> Result<Option<(CutNumber, Description)>, Error> {
         for listed in self.checkpoints()? {
             let (number, _) = listed?;
@@ -324,15 +325,13 @@ impl Remote for Archive {
         Ok(None)
     }
 
-    fn as_archive(&self) -> Option<&Archive> {
-        Some(self)
-    }
-
-    fn is_marked(&self) -> bool {
+    /// Whether this is the place that its operator has marked, and not a bare mount point.
+    pub fn is_marked(&self) -> bool {
         self.pinned().is_ok()
     }
 
-    fn doubt(&self, id: FileId) {
+    /// Says that a reader could not use its copy of a chunk.
+    pub fn doubt(&self, id: FileId) {
         self.prefetched.forget(&self.locate(&file_name(id)));
         let mut doubts = self.doubts.lock();
         if doubts.len() < MAX_DOUBTS {

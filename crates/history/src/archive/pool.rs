@@ -14,7 +14,7 @@ use tidewater_storage::disk::Caching;
 
 use super::Archive;
 use crate::pieces::{Object, Stripe, decode};
-use crate::{FileId, PAGE_BYTES, Pages, Remote, Source, at_once};
+use crate::{FileId, PAGE_BYTES, Pages, Source, at_once};
 
 /// Archives, each with the pieces that it holds of any chunk.
 pub(super) struct Pool(Vec<(Archive, PieceSet)>);

@@ -17,7 +17,7 @@ use tidewater_protocol::Position;
 use tidewater_storage::disk::{Caching, Objects};
 
 use super::{Archive, file_name};
-use crate::{Chunk, Error, FileId, History, PAGE_BYTES, Pages, Remote, Source, at_once};
+use crate::{Chunk, Error, FileId, History, PAGE_BYTES, Pages, Source, at_once};
 
 /// 32 MiB, which is enough for all wide rehearsals.
 const HELD_PAGES: NonZeroUsize = NonZeroUsize::new(8_192).unwrap();
@@ -210,7 +210,7 @@ impl History {
         items: impl Iterator<Item = (FileId, T)>,
         read: impl Fn(&Chunk, &T) -> Result<(), Error>,
     ) -> bool {
-        let Some(archive) = self.archive().and_then(Remote::as_archive) else { return true };
+        let Some(archive) = self.archive() else { return true };
         let open = |rehearsal: &Arc<Rehearsal>, id| {
             Chunk::open(Pages::new(
                 id,

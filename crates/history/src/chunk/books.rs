@@ -10,7 +10,7 @@ use tidewater_ledger::{BookNumber, BookPage};
 use tidewater_protocol::{BookEntry, Head, Position};
 use tidewater_storage::Error;
 
-use super::index::{Index, Row, read_rows};
+use super::index::{Index, Row, read_rows, row_sizes};
 use crate::{PageWriter, Pages};
 
 /// A stretch ends with the block that brings it to this many entries. A reader who begins inside one
@@ -42,17 +42,7 @@ impl Stretch {
     }
 }
 
-impl Row for Books {
-    const SIZE_BYTES: u64 = 20;
-}
-
-impl Row for Stretch {
-    const SIZE_BYTES: u64 = 48;
-}
-
-impl Row for BookEntry {
-    const SIZE_BYTES: u64 = 24;
-}
+row_sizes!(Books: 20, Stretch: 48, BookEntry: 24);
 
 impl Books {
     /// The most that one block's page adds to a chunk.

@@ -18,6 +18,13 @@ pub(super) trait Row: BorshSerialize + BorshDeserialize {
     const SIZE_BYTES: u64;
 }
 
+macro_rules! row_sizes {
+    ($($row:ty: $size_bytes:literal),*) => {
+        $(impl Row for $row { const SIZE_BYTES: u64 = $size_bytes; })*
+    };
+}
+pub(super) use row_sizes;
+
 /// Reads some of the rows that begin at `offset`.
 pub(super) fn read_rows<R: Row>(
     pages: &Pages,

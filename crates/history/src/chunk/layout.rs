@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Bucket, Fingerprint};
 use tidewater_protocol::{BatchDigest, BlockResults, Digest, Height, Position};
 
-use super::index::{Index, Row};
+use super::index::{Index, Row, row_sizes};
 use crate::run::{Group, Tally};
 
 pub(super) const FORMAT: u32 = 1;
@@ -67,26 +67,4 @@ pub(super) struct IdRow {
     pub position: Position,
 }
 
-impl Row for Contents {
-    const SIZE_BYTES: u64 = 72;
-}
-
-impl Row for BlockRow {
-    const SIZE_BYTES: u64 = 64;
-}
-
-impl Row for BatchRow {
-    const SIZE_BYTES: u64 = 56;
-}
-
-impl Row for IdRow {
-    const SIZE_BYTES: u64 = 32;
-}
-
-impl Row for Group {
-    const SIZE_BYTES: u64 = 40;
-}
-
-impl Row for Digest {
-    const SIZE_BYTES: u64 = 32;
-}
+row_sizes!(Contents: 72, BlockRow: 64, BatchRow: 56, IdRow: 32, Group: 40, Digest: 32);

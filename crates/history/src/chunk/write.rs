@@ -17,6 +17,7 @@ use crate::{BatchRecord, BlockRecord, FileKind, PAGE_BYTES, PageWriter};
 
 /// Makes the bytes of one chunk. Give it each block's batches and then that block, and after the
 /// last block the ids. Take the bytes at any time.
+#[derive(Default)]
 pub struct ChunkWriter {
     out: PageWriter,
     number: CutNumber,
@@ -36,22 +37,7 @@ pub struct ChunkWriter {
 impl ChunkWriter {
     /// Begins the chunk of cut `number`, which follows the block with the results `before`.
     pub fn new(number: CutNumber, before: &BlockResults) -> Self {
-        let (out, ends, outlines, blocks, batches, books, books_bytes, ids, last_id) =
-            Default::default();
-        let first_closed = Bucket::at(before.timestamp);
-        Self {
-            out,
-            number,
-            first_closed,
-            ends,
-            outlines,
-            blocks,
-            batches,
-            books,
-            books_bytes,
-            ids,
-            last_id,
-        }
+        Self { number, first_closed: Bucket::at(before.timestamp), ..Self::default() }
     }
 
     /// Adds the next batch of the next block.

@@ -1,18 +1,17 @@
 //! A chunk gives back what execution made, for the price of a few small reads.
 
-use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tidewater_history::{
-    BatchRecord, BlockRecord, Caching, Chunk, ChunkWriter, FileId, FileKind, History, PageWriter,
-    Pages, Place, Remote, Shelf, Source,
+    Archive, BatchRecord, BlockRecord, Caching, Chunk, ChunkWriter, FileId, FileKind, History,
+    PageWriter, Pages, Place, Shelf,
 };
-use tidewater_lab_disk::MemoryDisk;
+use tidewater_lab_disk::{MemoryDisk, MemoryObjects, ObjectRequests};
 use tidewater_ledger::{Bucket, ExecutedBatch, ExecutedBlock, Instruction, Ledger, fingerprint};
 use tidewater_protocol::{Batch, BatchDigest, Cut, CutNumber, Epoch, Position, TransferOrder};
+use tidewater_storage::Identity;
+use tidewater_storage::disk::Objects;
 use tidewater_testkit::{START, TestNetwork};
 
 /// A first cut, and what it was made from.
@@ -123,24 +122,19 @@ fn e10_a_chunk_proves_absence_only_in_the_seconds_that_it_closed() {
     assert!(chunk.find_id(open_second, &[0x80; 16]).is_err());
 }
 
-/// An archive of one chunk, which notes the size of each read.
-struct Counting(Vec<u8>, Mutex<Vec<u64>>);
-
-impl Remote for Counting {
-    fn list(&self, _: u64) -> Result<std::collections::BTreeSet<FileId>, tidewater_history::Error> {
-        unreachable!("readers list nothing")
-    }
-
-    fn read(&self, _: FileId, range: Range<u64>, _: Caching) -> io::Result<bytes::Bytes> {
-        self.1.lock().push(range.end - range.start);
-        self.0.read(range)
-    }
+/// An archive that has these bytes for the sample's chunk, and has had no request.
+fn archive_of(sample: &Sample, bytes: &[u8]) -> (Arc<Archive>, Arc<MemoryObjects>) {
+    let identity = Identity { network: TestNetwork::new(1).committee.network(), owner: 0 };
+    let (objects, id) = (Arc::<MemoryObjects>::default(), FileId::chunk(&sample.cut));
+    let name = format!("{}/chunks/000000000/{}", Archive::prefix_of(identity), id.name());
+    objects.put(&name, &mut [Ok(bytes.to_vec().into())].into_iter()).unwrap();
+    (Arc::new(Archive::new(objects.clone(), identity, [0; 32])), objects)
 }
 
 #[test]
 fn an_old_receipt_takes_a_few_small_reads_of_a_large_chunk_among_32_million() {
     let sample = Sample::of(&[&[1_900, 1_900][..]; 32], 350);
-    let archive = Arc::new(Counting(sample.bytes, Mutex::default()));
+    let (archive, objects) = archive_of(&sample, &sample.bytes);
     let disk = MemoryDisk::new(0);
     let history = History::open(Shelf::new(Arc::new(disk.clone()), 0), Some(archive.clone()));
     let (entry, table) = (sample.blocks[3].1.entries().nth(2_000).unwrap(), history.table());
@@ -157,16 +151,15 @@ fn an_old_receipt_takes_a_few_small_reads_of_a_large_chunk_among_32_million() {
         chunk.results_path(run.results().height).map(|_| run.entry(0))
     };
     assert_eq!(history.read(FileId::chunk(&sample.cut), Caching::Allowed, read).unwrap(), *entry);
-    let reads = archive.1.lock();
-    println!("{reads:?} of {} bytes", sample.cut.chunk_size_bytes);
-    assert!(reads.len() <= 16 && reads.iter().sum::<u64>() <= 128 << 10);
+    let ObjectRequests { gets, got_bytes, .. } = *objects.requests.lock();
+    assert!(gets <= 16 && got_bytes <= 128 << 10, "{gets} reads of {got_bytes} bytes");
     assert_eq!(history.take_failures(), []);
 }
 
 #[test]
 fn a_peer_that_catches_up_from_the_archive_costs_requests_by_the_bytes_and_not_by_the_batches() {
     let sample = Sample::of(&[&[20, 20][..]; 200], 350);
-    let archive = Arc::new(Counting(sample.bytes, Mutex::default()));
+    let (archive, objects) = archive_of(&sample, &sample.bytes);
     let history = History::open(Shelf::new(Arc::new(MemoryDisk::new(0)), 0), Some(archive.clone()));
     let id = FileId::chunk(&sample.cut);
     for height in (1..=200).map(tidewater_protocol::Height) {
@@ -178,7 +171,7 @@ fn a_peer_that_catches_up_from_the_archive_costs_requests_by_the_bytes_and_not_b
         }
     }
     assert!(id.size_bytes > 2 << 20);
-    assert_eq!(archive.1.lock().len() as u64, id.size_bytes.div_ceil(2 << 20));
+    assert_eq!(objects.requests.lock().gets as u64, id.size_bytes.div_ceil(2 << 20));
 }
 
 #[test]
@@ -186,9 +179,8 @@ fn a_damaged_local_copy_is_noted_and_the_archive_answers() {
     let (sample, disk) = (Sample::of(&[&[40][..]; 10], 0), MemoryDisk::new(0));
     let (id, shelf) = (FileId::chunk(&sample.cut), Shelf::new(Arc::new(disk.clone()), 0));
     shelf.copy_from(sample.open().pages()).unwrap();
-    for (archived, failures) in [(sample.bytes, 1), (Vec::new(), 2)] {
-        let history =
-            History::open(shelf.clone(), Some(Arc::new(Counting(archived, Mutex::default()))));
+    for (archived, failures) in [(&sample.bytes[..], 1), (&[], 2)] {
+        let history = History::open(shelf.clone(), Some(archive_of(&sample, archived).0));
         let read = |caching| history.read(id, caching, |chunk| chunk.run(Position(0), 1)).is_ok();
         let flip = || disk.tamper(&id.name(), |bytes| bytes[500] ^= 1).unwrap();
         assert!(read(Caching::Allowed));

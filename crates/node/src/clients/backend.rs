@@ -12,13 +12,15 @@ use tidewater_api::{
     NodeStatus, Origin, RecordsQuery, Refusal, SettingsAnswer, SettingsQuery, StatementPage,
     StatementQuery, SurveyAnswer, SurveyQuery, Unavailable, async_trait,
 };
+use tidewater_history::Run;
 use tidewater_protocol::{
     Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, FreezeStatus, Genesis,
     Governance, Height, LatestGovernance, LatestHeight, Position, Signatory, Statement, Supply,
     Timestamp, Transfer, TransferId, Uptime, WalletId,
 };
 use tidewater_replica::{
-    self as replica, BookOrigin, BookRead, ProvenTransfer, ReadError, Reader, UnprovenEntry,
+    self as replica, BookOrigin, BookRead, Present, ProvenTransfer, ReadError, Reader,
+    UnprovenEntry,
 };
 use tidewater_validator::Input;
 
@@ -219,10 +221,7 @@ impl Backend for NodeBackend {
 
     async fn log(&self, caller: &Caller, query: LogQuery) -> Result<Vec<LogRecord>, Unavailable> {
         let read = move |reader: &Reader, _: &_| {
-            if_signed(match query.proofs {
-                true => reader.log(query.from, query.limit).map(proven),
-                false => reader.unproven_log(query.from, query.limit).map(unproven),
-            })
+            if_signed(reader.log(query.from, query.limit, as_records(query.proofs)))
         };
         let page = once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)?;
         if !page.is_empty() {
@@ -272,17 +271,15 @@ impl Backend for NodeBackend {
             self.read(caller, move |reader, Pen(_, parts)| {
                 let goes_on =
                     parts.archiving.signposts.guide((wallet, currency), limit, page_timer());
-                if_signed(match proofs {
-                    true if debits => (reader.debits((wallet, currency), cursor, limit))
-                        .map(|page| (proven(page.entries), page.next)),
-                    false if debits => (reader.unproven_debits((wallet, currency), cursor, limit))
-                        .map(|page| (unproven(page.entries), page.next)),
-                    true => (reader.statement_while((wallet, currency), cursor, limit, goes_on))
-                        .map(|page| (proven(page.entries), page.next)),
-                    false => {
-                        (reader.unproven_statement((wallet, currency), cursor, limit, goes_on))
-                            .map(|page| (unproven(page.entries), page.next))
-                    }
+                if_signed(match debits {
+                    true => reader.debits((wallet, currency), cursor, limit, as_records(proofs)),
+                    false => reader.statement(
+                        (wallet, currency),
+                        cursor,
+                        limit,
+                        goes_on,
+                        as_records(proofs),
+                    ),
                 })
             })
         };
@@ -291,8 +288,8 @@ impl Backend for NodeBackend {
         if page.is_none() && once_signed(|| read(1)).await?.is_some() {
             page = read(limit).await?;
         }
-        let (records, next_cursor) = page.ok_or(Unavailable::Behind)?;
-        Ok(StatementPage { records, next_cursor })
+        let page = page.ok_or(Unavailable::Behind)?;
+        Ok(StatementPage { records: page.entries, next_cursor: page.next })
     }
 
     async fn book(&self, caller: &Caller, query: BookQuery) -> Result<BookAnswer, Unavailable> {
@@ -352,12 +349,7 @@ impl Backend for NodeBackend {
         let read = || {
             let RecordsQuery { wallet, positions, proofs } = query.clone();
             self.read(caller, move |reader, _| {
-                if_signed(match proofs {
-                    true => reader.records(wallet, &positions, page_timer()).map(proven),
-                    false => {
-                        reader.unproven_records(wallet, &positions, page_timer()).map(unproven)
-                    }
-                })
+                if_signed(reader.records(wallet, &positions, page_timer(), as_records(proofs)))
             })
         };
         once_signed(read).await?.ok_or(Unavailable::Behind)
@@ -490,12 +482,9 @@ fn if_signed<T>(read: Result<T, ReadError>) -> Result<Option<T>, ReadError> {
     }
 }
 
-fn proven(entries: Vec<ProvenTransfer>) -> Vec<LogRecord> {
-    entries.into_iter().map(|it| LogRecord::proven(it.transfer, it.receipt)).collect()
-}
-
-fn unproven(entries: Vec<UnprovenEntry>) -> Vec<LogRecord> {
-    let record = |UnprovenEntry { transfer, entry, results }| LogRecord {
+fn as_records(proofs: bool) -> impl Present<LogRecord> {
+    let proven = |it: ProvenTransfer| LogRecord::proven(it.transfer, it.receipt);
+    let unproven = |UnprovenEntry { transfer, entry, results }| LogRecord {
         transfer,
         position: entry.position,
         outcome: entry.outcome,
@@ -505,7 +494,10 @@ fn unproven(entries: Vec<UnprovenEntry>) -> Vec<LogRecord> {
         receipt: None,
         hold: None,
     };
-    entries.into_iter().map(record).collect()
+    move |reader: &Reader, run: &Run, reads_on| match proofs {
+        true => Ok(reader.proven(run, reads_on)?.into_iter().map(proven).collect()),
+        false => Ok(reader.unproven(run, reads_on)?.into_iter().map(unproven).collect()),
+    }
 }
 
 fn explain(error: ReadError) -> Unavailable {

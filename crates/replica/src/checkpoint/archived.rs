@@ -1,17 +1,16 @@
 //! Bringing a checkpoint back from the archive, which is not trusted.
 
 use tidewater_history::{
-    Caching, Checkpoint, FileId, Pages, Remote, Shelf, Table, in_waves, named_checkpoints,
+    Archive, Caching, Checkpoint, FileId, Shelf, Table, in_waves, named_checkpoints,
 };
 use tidewater_protocol::{Committee, CutNumber};
 use tidewater_storage::{Error, Store};
 
 /// Copies the newest sound checkpoint that the table names before cut `end`, and gives it.
-/// `pages` opens the archive's copy of a file.
 pub(crate) fn take_from_archive(
     store: &Store,
     table: &Table,
-    (archive, pages): (&dyn Remote, impl Fn(FileId) -> Pages + Sync),
+    archive: &Archive,
     newest: &Committee,
     end: CutNumber,
 ) -> Result<Option<Checkpoint>, Error> {
@@ -24,7 +23,9 @@ pub(crate) fn take_from_archive(
         let checkpoint = Checkpoint { description, own_past: None };
         let is_lacking = |file: &&FileId| shelf.pages(**file, Caching::Bypassed).check().is_err();
         let lacking = checkpoint.files().iter().filter(is_lacking);
-        let read = |&&file: &&FileId| Ok((file, pages(file).read(0..file.size_bytes)?));
+        let read = |&&file: &&FileId| {
+            Ok((file, archive.pages(file, Caching::Bypassed).read(0..file.size_bytes)?))
+        };
         let copied = in_waves(lacking, read).try_for_each(|read| {
             let (file, bytes) = read?;
             let mut draft = shelf.draft("archived-state")?;

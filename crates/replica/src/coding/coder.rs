@@ -42,7 +42,8 @@ impl Coder {
     /// clock that never goes back.
     pub fn step(&mut self, now: Duration) -> Result<CodingWork, Error> {
         let shared = self.shared.clone();
-        let Some(archive) = shared.archive().filter(|_| !shared.duty().pieces.is_empty()) else {
+        let Some(archive) = shared.history.archive().filter(|_| !shared.duty().pieces.is_empty())
+        else {
             return Ok(CodingWork::None);
         };
         let has_coded = self.retry_at <= now && self.code_next(archive, now)?;

@@ -59,14 +59,14 @@ impl Shared {
     /// the last place.
     pub fn place_in_committee(&self) -> usize {
         let link_keys = self.coding.0.lock().link_keys.clone();
-        let epochs = self.epochs.read();
+        let epochs = self.durable.epochs();
         let members = epochs.newest().configuration().validators.as_slice();
         members.iter().position(|it| link_keys.contains(&it.link_key)).unwrap_or(members.len() - 1)
     }
 
     /// Takes the duty from the last executed block.
     pub fn follow_duty(&self) {
-        let newest = self.epochs.read().newest().clone();
+        let newest = self.durable.epochs().newest().clone();
         let (epoch, size) = (newest.epoch(), newest.size());
         let (mut state, ledger) = (self.coding.0.lock(), self.ledger.read());
         let governance = ledger.governance();
@@ -102,11 +102,6 @@ impl Shared {
         self.coding.0.lock().duty
     }
 
-    /// Where pieces are kept.
-    pub fn archive(&self) -> Option<&Archive> {
-        self.history.archive()?.as_archive()
-    }
-
     /// The pieces of a chunk that this validator counts on having.
     pub fn pieces_due(&self, chunk: FileId) -> PieceSet {
         self.coding.0.lock().pieces_due(chunk)
@@ -123,10 +118,11 @@ impl Shared {
     /// Looks for the checkpoint from which a rebuild would start, and gives its cut and its files.
     pub fn find_base(&self) -> Result<Option<(CutNumber, Vec<FileId>)>, Error> {
         // The ledger of an earlier epoch does not know what is coded, nor which pieces are ours.
-        let newest = self.epochs.read().newest().clone();
+        let newest = self.durable.epochs().newest().clone();
         let is_unaware =
             newest.configuration().codes_history() && self.executed_height() < newest.root().height;
-        let Some(archive) = self.archive().filter(|_| self.duty().coded > 0 || is_unaware) else {
+        let Some(archive) = self.history.archive().filter(|_| self.duty().coded > 0 || is_unaware)
+        else {
             return Ok(None);
         };
         self.history.serve_pieces(archive.piece_numbers()?);
@@ -167,7 +163,7 @@ impl Shared {
     pub fn kept_pieces(&self) -> Option<KeptPieces> {
         self.follow_duty();
         let State { duty, next, roots, .. } = &*self.coding.0.lock();
-        self.archive().filter(|_| !duty.pieces.is_empty())?;
+        self.history.archive().filter(|_| !duty.pieces.is_empty())?;
         self.doubts.collect(&self.history);
         let sound = self.doubts.first_unsound_cut().min(*next);
         let mut step_end = duty.coded;

@@ -131,7 +131,7 @@ fn first_for_repeats(shared: &Shared) -> Result<u64, Error> {
     if !shared.store.options().copies_outlast_deadlines {
         return Ok(u64::MAX);
     }
-    let lifetime = shared.epochs.read().newest().parameters().max_deadline_ahead();
+    let lifetime = shared.durable.epochs().newest().parameters().max_deadline_ahead();
     let first = shared.history.table().by_time(shared.head().timestamp - lifetime)?;
     Ok(first.map_or(u64::MAX, |cut| cut.number.0))
 }

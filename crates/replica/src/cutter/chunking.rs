@@ -175,8 +175,7 @@ impl Chunking {
                 (self.bucket, self.ids) = (Bucket(self.bucket.0 + 1), None);
             }
         } else {
-            let fresh = ChunkWriter::new(self.number, &self.before);
-            let (cut, rest) = std::mem::replace(&mut **writer, fresh).finish(due.epoch);
+            let (cut, rest) = std::mem::take(&mut **writer).finish(due.epoch);
             (self.stage, self.unwritten) = (Stage::Publishing(cut.into()), rest.into());
         }
         Some(())

@@ -162,15 +162,15 @@ impl Cutter {
     }
 
     fn finish(&mut self, due: &DueCut, taking: &mut Taking) -> Result<Step<()>, Error> {
-        let Shared { store, history, checkpoints, own_past, .. } = &*self.shared;
+        let Shared { store, history, checkpoints, findings, .. } = &*self.shared;
         // Execution does not wait for a commit's sync, but a start needs the commit beside the cut.
         let (height, is_known) = (due.last.height, self.tail.count() < history.table().count());
-        let is_durable = is_known || height <= self.shared.durable_height();
+        let is_durable = is_known || height <= self.shared.durable.height();
         let Some(cut) = self.between.lock().chunked.front().copied().filter(|_| is_durable) else {
             return Ok(Step::Waiting);
         };
         // Converted chunks hold no proofs, and this build orders nothing in a former version.
-        let is_former = self.shared.epochs.read().configuration_at(height).is_former();
+        let is_former = self.shared.durable.epochs().configuration_at(height).is_former();
         let anchor = self.shared.anchor(height).or_else(|why| is_former.then_some(None).ok_or(why));
         if anchor.is_err() && !is_known {
             self.shared.report_damaged_commit(height);
@@ -183,7 +183,8 @@ impl Cutter {
         history.table().append([cut])?;
         // A block that is replayed from its chunk has no proof, so ordering could not start from it.
         if let Ok(anchor) = anchor {
-            let (description, own_past) = (Description { manifest, anchor }, *own_past.lock());
+            let (description, own_past) =
+                (Description { manifest, anchor }, findings.read().own_past);
             let checkpoint = Checkpoint { description, own_past };
             checkpoints.save(store, checkpoint.into())?;
         }

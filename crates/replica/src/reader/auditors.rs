@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use borsh::BorshSerialize;
 use tidewater_history::{Caching, Chunk, FileId};
-use tidewater_protocol::{Batch, BatchDigest, Block, CertifiedResults, Height, codec};
-use tidewater_storage::Error;
+use tidewater_protocol::{Batch, BatchDigest, Block, CertifiedResults, Height};
+use tidewater_storage::{Error, page_of};
 
 use super::Reader;
 
@@ -57,23 +56,4 @@ impl Reader {
         let stored = blocks.iter().map(|block| self.shared.stored_signatures(block.height()));
         stored.filter_map(Result::transpose).collect()
     }
-}
-
-/// Up to the first that cannot be had. That is an error only for the very first.
-fn page_of<T: BorshSerialize>(
-    reads: impl Iterator<Item = Result<Option<T>, Error>>,
-    budget_bytes: usize,
-) -> Result<Vec<T>, Error> {
-    let (mut page, mut size_bytes) = (Vec::new(), 0);
-    for read in reads {
-        let Some(item) = (if page.is_empty() { read? } else { read.unwrap_or(None) }) else {
-            break;
-        };
-        size_bytes += codec::encoded_size(&item);
-        page.push(item);
-        if size_bytes >= budget_bytes {
-            break;
-        }
-    }
-    Ok(page)
 }

@@ -13,8 +13,8 @@ use tidewater_protocol::{
     WalletSummary,
 };
 
-use super::entries::{Present, Reading};
-use super::{ProvenTransfer, ReadError, Reader, UnprovenEntry};
+use super::entries::Present;
+use super::{ReadError, Reader};
 
 /// Records that are this near to each other are read together. They mostly share their hashing.
 const NEAR_POSITIONS: u64 = 32;
@@ -98,7 +98,7 @@ impl Reader {
             }
             (BookEntries::Unopened(mut opening), _) => {
                 opening.truncate(numbers.end as usize);
-                (0, (Head::first(self.shared.epochs.read().newest().network(), wallet), opening))
+                (0, (Head::first(self.shared.durable.epochs().newest().network(), wallet), opening))
             }
             (BookEntries::Open { book, latest }, origin) => {
                 let place = match origin {
@@ -181,31 +181,12 @@ impl Reader {
 
     /// The entries at the first few of `positions`, which the wallet must have signed. There is at
     /// least one, and no more are read once `has_time` says no.
-    pub fn records(
+    pub fn records<E: Clone>(
         &self,
         wallet: WalletId,
         positions: &[Position],
         has_time: impl Fn() -> bool,
-    ) -> Result<Vec<ProvenTransfer>, ReadError> {
-        self.signed_by(wallet, positions, has_time, Self::proven)
-    }
-
-    /// The same without receipts.
-    pub fn unproven_records(
-        &self,
-        wallet: WalletId,
-        positions: &[Position],
-        has_time: impl Fn() -> bool,
-    ) -> Result<Vec<UnprovenEntry>, ReadError> {
-        self.signed_by(wallet, positions, has_time, Self::unproven)
-    }
-
-    fn signed_by<E: Clone>(
-        &self,
-        wallet: WalletId,
-        positions: &[Position],
-        has_time: impl Fn() -> bool,
-        present: Present<E>,
+        present: impl Present<E>,
     ) -> Result<Vec<E>, ReadError> {
         let (mut page, mut size_bytes, mut fetched) = (Vec::new(), 0, 0);
         let mut read_on = |page: &mut Vec<E>| {
@@ -219,7 +200,7 @@ impl Reader {
             let near = left.windows(2).take_while(|it| it[0] <= it[1] && is_near(it)).count();
             let offset = |position: &Position| (position.0 - left[0].0) as usize;
             let run = self.shared.run(left[0], offset(&left[near]) + 1)?;
-            let entries = present(self, &run, Reading::OneEntry)?;
+            let entries = present(self, &run, false)?;
             for index in left[..=near].iter().map(offset).take_while(|&it| it < run.count()) {
                 let transfer = run.transfer(index);
                 if !transfer.signers().any(|signer| signer.wallet == wallet) {

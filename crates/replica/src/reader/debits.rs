@@ -9,8 +9,8 @@ use tidewater_history::Run;
 use tidewater_ledger::Debit;
 use tidewater_protocol::{Balance, Currency, DebitCount, Height, Position, WalletId};
 
-use super::entries::{Present, Reading};
-use super::{ReadError, Reader, Statement, UnprovenEntry};
+use super::entries::Present;
+use super::{ReadError, Reader, Statement};
 
 /// A page ends once it has passed this many credits for each debit that was asked for.
 const CREDITS_PER_DEBIT: usize = 4;
@@ -62,32 +62,13 @@ impl Reader {
 
     /// Up to `limit` of the account's debits, going back in time from `cursor`. That is a debit, or
     /// the cursor in an opening entry of a book.
-    pub fn debits(
-        &self,
-        account: Account,
-        cursor: Option<Position>,
-        limit: usize,
-    ) -> Result<Statement, ReadError> {
-        self.page_of_debits(account, cursor, limit, Self::proven)
-    }
-
-    /// The same without receipts.
-    pub fn unproven_debits(
-        &self,
-        account: Account,
-        cursor: Option<Position>,
-        limit: usize,
-    ) -> Result<Statement<UnprovenEntry>, ReadError> {
-        self.page_of_debits(account, cursor, limit, Self::unproven)
-    }
-
     /// It goes on past a debit that lacks signatures, so that the whole page's are asked for at once.
-    fn page_of_debits<E>(
+    pub fn debits<E>(
         &self,
         account: Account,
         cursor: Option<Position>,
         limit: usize,
-        present: Present<E>,
+        present: impl Present<E>,
     ) -> Result<Statement<E>, ReadError> {
         let mut cursor = cursor.map(|near| self.debit_near(near, account)).transpose()?;
         let (mut page, mut credits) = (Statement { entries: Vec::new(), next: cursor }, 0);
@@ -99,7 +80,7 @@ impl Reader {
             let read = self.debit(position, account).and_then(|(run, debit)| {
                 let near = debit.towards_previous(position);
                 cursor = self.walk_to_debit(near, Position(0), account, &mut credits)?;
-                present(self, &run, Reading::OneEntry)
+                present(self, &run, false)
             });
             match read {
                 Ok(entry) if failure.is_none() => {

@@ -13,15 +13,11 @@ const PAGE_READ_BYTES: usize = 4 << 20;
 /// A longer page reads ahead in the archive. For a shorter one that would be many times its own bytes.
 const SHORT_PAGE_ENTRIES: usize = 32;
 
-/// Makes a run's entries into what was asked for.
-pub(super) type Present<E> = fn(&Reader, &Run, Reading) -> Result<Vec<E>, ReadError>;
+/// How entries are given: [`Reader::proven`] or [`Reader::unproven`]. The flag says that the blocks
+/// after the run will be wanted next.
+pub trait Present<E>: Fn(&Reader, &Run, bool) -> Result<Vec<E>, ReadError> {}
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Reading {
-    OneEntry,
-    /// The blocks that follow will be wanted next.
-    Onwards,
-}
+impl<E, F: Fn(&Reader, &Run, bool) -> Result<Vec<E>, ReadError>> Present<E> for F {}
 
 /// One page of the transfers that moved a wallet's money in one currency.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,30 +67,17 @@ impl Reader {
     /// The entry at `position`.
     pub fn entry(&self, position: Position) -> Result<ProvenTransfer, ReadError> {
         let run = self.shared.run(position, 1)?;
-        self.proven(&run, Reading::OneEntry)?.pop().ok_or(ReadError::Behind)
+        self.proven(&run, false)?.pop().ok_or(ReadError::Behind)
     }
 
     /// Up to `limit` consecutive entries. The page ends early where the log or its signatures end,
     /// or once it has cost enough. But it is empty only at the end of the log: others may have
     /// acked what we cannot prove.
-    pub fn log(&self, from: Position, limit: usize) -> Result<Vec<ProvenTransfer>, ReadError> {
-        self.page(from, limit, Self::proven)
-    }
-
-    /// The same without receipts.
-    pub fn unproven_log(
+    pub fn log<E>(
         &self,
         from: Position,
         limit: usize,
-    ) -> Result<Vec<UnprovenEntry>, ReadError> {
-        self.page(from, limit, Self::unproven)
-    }
-
-    fn page<E>(
-        &self,
-        from: Position,
-        limit: usize,
-        present: Present<E>,
+        present: impl Present<E>,
     ) -> Result<Vec<E>, ReadError> {
         let (end, mut page, mut read_bytes) = (self.head().next_position(), Vec::new(), 0);
         let read = if limit > SHORT_PAGE_ENTRIES { Shared::run_on } else { Shared::run };
@@ -102,7 +85,7 @@ impl Reader {
         {
             let run = read(&self.shared, from + page.len() as u64, limit - page.len());
             read_bytes += run.as_ref().map_or(0, Run::read_bytes);
-            match run.and_then(|run| present(self, &run, Reading::Onwards)) {
+            match run.and_then(|run| present(self, &run, true)) {
                 Ok(entries) => page.extend(entries),
                 Err(error) if page.is_empty() => return Err(error),
                 Err(_) => break,
@@ -111,12 +94,9 @@ impl Reader {
         Ok(page)
     }
 
-    pub(super) fn proven(
-        &self,
-        run: &Run,
-        reading: Reading,
-    ) -> Result<Vec<ProvenTransfer>, ReadError> {
-        let results = self.proof(run.results(), reading == Reading::Onwards)?;
+    /// A run's entries, with their receipts.
+    pub fn proven(&self, run: &Run, reads_on: bool) -> Result<Vec<ProvenTransfer>, ReadError> {
+        let results = self.proof(run.results(), reads_on)?;
         let entry = |index| ProvenTransfer {
             transfer: run.transfer(index),
             receipt: Receipt { inclusion: run.inclusion(index), results: results.clone() },
@@ -124,13 +104,10 @@ impl Reader {
         Ok((0..run.count()).map(entry).collect())
     }
 
-    pub(super) fn unproven(
-        &self,
-        run: &Run,
-        reading: Reading,
-    ) -> Result<Vec<UnprovenEntry>, ReadError> {
+    /// The same without receipts.
+    pub fn unproven(&self, run: &Run, reads_on: bool) -> Result<Vec<UnprovenEntry>, ReadError> {
         let results = *run.results();
-        self.check_provable(&results, reading == Reading::Onwards)?;
+        self.check_provable(&results, reads_on)?;
         let entry = |index| UnprovenEntry {
             transfer: run.transfer(index),
             entry: run.entry(index),
@@ -141,45 +118,14 @@ impl Reader {
 
     /// Up to `limit` transfers that moved the wallet's money, going back in time from `cursor`,
     /// or from the latest (E12). None is skipped: others may have acked what we cannot prove yet.
-    pub fn statement(
-        &self,
-        wallet: WalletId,
-        currency: Currency,
-        cursor: Option<Position>,
-        limit: usize,
-    ) -> Result<Statement, ReadError> {
-        self.statement_while((wallet, currency), cursor, limit, |_| true)
-    }
-
-    /// The same, but `goes_on` hears of each transfer before it is read, and may end the page after the first.
-    pub fn statement_while(
-        &self,
-        account: (WalletId, Currency),
-        cursor: Option<Position>,
-        limit: usize,
-        goes_on: impl FnMut(Position) -> bool,
-    ) -> Result<Statement, ReadError> {
-        self.movements(account, cursor, limit, goes_on, Self::proven)
-    }
-
-    /// The same without receipts, as in [`Self::unproven_log`].
-    pub fn unproven_statement(
-        &self,
-        account: (WalletId, Currency),
-        cursor: Option<Position>,
-        limit: usize,
-        goes_on: impl FnMut(Position) -> bool,
-    ) -> Result<Statement<UnprovenEntry>, ReadError> {
-        self.movements(account, cursor, limit, goes_on, Self::unproven)
-    }
-
-    fn movements<E>(
+    /// `goes_on` hears of each transfer before it is read, and may end the page after the first.
+    pub fn statement<E>(
         &self,
         (wallet, currency): (WalletId, Currency),
         cursor: Option<Position>,
         limit: usize,
         mut goes_on: impl FnMut(Position) -> bool,
-        present: Present<E>,
+        present: impl Present<E>,
     ) -> Result<Statement<E>, ReadError> {
         let next = cursor.or_else(|| self.shared.ledger.read().latest_movement(&wallet, currency));
         let mut page = Statement { entries: Vec::new(), next };
@@ -187,7 +133,7 @@ impl Reader {
             && let Some(position) = page.next
             && (goes_on(position) || page.entries.is_empty())
         {
-            let read = |(run, link)| Ok((present(self, &run, Reading::OneEntry)?, link));
+            let read = |(run, link)| Ok((present(self, &run, false)?, link));
             match self.movement(position, (wallet, currency)).and_then(read) {
                 Ok((entry, link)) => {
                     page.entries.extend(entry);
@@ -195,7 +141,7 @@ impl Reader {
                 }
                 Err(error) => {
                     if error == ReadError::Uncertified {
-                        self.seek_signatures(position, (wallet, currency), limit, present);
+                        self.seek_signatures(position, (wallet, currency), limit, &present);
                     }
                     return if page.entries.is_empty() { Err(error) } else { Ok(page) };
                 }
@@ -211,12 +157,12 @@ impl Reader {
         from: Position,
         (wallet, currency): (WalletId, Currency),
         count: usize,
-        present: Present<E>,
+        present: impl Present<E>,
     ) {
         let read = |position| Some((position, self.movement(position, (wallet, currency)).ok()?));
         let previous = |(at, (_, link)): &(Position, (Run, Link))| read(link.previous(*at)?);
         for (_, (run, _)) in std::iter::successors(read(from), previous).take(count) {
-            _ = present(self, &run, Reading::OneEntry);
+            _ = present(self, &run, false);
         }
     }
 

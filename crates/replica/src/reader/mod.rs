@@ -25,7 +25,7 @@ use tidewater_protocol::{
 };
 
 pub use self::books::{BookOrigin, BookPart, BookRead};
-pub use self::entries::Statement;
+pub use self::entries::{Present, Statement};
 pub use self::ids::Lookup;
 use crate::shared::Shared;
 
@@ -146,12 +146,12 @@ impl Reader {
 
     /// The cuts whose chunks no member supplies, although all are connected (W21). Ascending.
     pub fn lost_cuts(&self) -> Vec<CutNumber> {
-        self.shared.lost_cuts.lock().clone()
+        self.shared.findings.read().lost_cuts.clone()
     }
 
     /// Whether it is joining, and state has long come no faster than it changes (E14).
     pub fn is_join_outpaced(&self) -> bool {
-        self.shared.is_join_outpaced.load(std::sync::atomic::Ordering::Relaxed)
+        self.shared.findings.read().is_join_outpaced
     }
 
     /// Carries out `Event::ReviewWanted`.
@@ -161,7 +161,7 @@ impl Reader {
 
     /// Genesis's committee and the synced handovers. The newest epoch is the one to run in.
     pub fn epochs(&self) -> Epochs {
-        self.shared.epochs.read().clone()
+        self.shared.durable.epochs().clone()
     }
 
     /// What executing the block at `height` gave.

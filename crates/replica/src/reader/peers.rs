@@ -1,11 +1,8 @@
 //! The reads that the validator asks for, nearly all on behalf of its peers.
 
-use std::ops::RangeInclusive;
-use std::sync::Arc;
-
 use tidewater_history::{Excerpt, FileKind, Part};
-use tidewater_protocol::{Batch, BatchDigest, Block, Commit, Height, ValidatorIndex, codec};
-use tidewater_storage::{Error, Store};
+use tidewater_protocol::{Batch, BatchDigest, Commit, Height, ValidatorIndex, codec};
+use tidewater_storage::{Error, Store, page_of};
 use tidewater_validator::{Assignment, HistoryReply, HistoryRequest, Loaded, OwnLog, Read};
 
 use super::Reader;
@@ -43,7 +40,12 @@ impl Reader {
                 commits: Vec::from_iter(self.chain(from, budget_bytes, has_time)),
             },
             Read::Ancestors { peer, heights, budget_bytes } => {
-                Loaded::Ancestors { peer, blocks: self.ancestors(heights, budget_bytes, has_time) }
+                let heights = in_time((heights.start().0..=heights.end().0).rev(), has_time);
+                let blocks = heights.map(|it| Ok(self.shared.block(Height(it)).ok()));
+                Loaded::Ancestors {
+                    peer,
+                    blocks: page_of(blocks, budget_bytes).unwrap_or_default(),
+                }
             }
             Read::Results { peer, heights } => self.results(peer, heights, has_time),
             Read::Part { peer, part } => Loaded::Part { peer, part, excerpt: self.part(part) },
@@ -71,7 +73,7 @@ impl Reader {
         let store = &self.shared.store;
         let (blocks, proof) = store.final_blocks_from(from, OWN_LOG_BYTES)?;
         // A lone validator has no peer to ask, so its executor must try even what seems lost.
-        let is_alone = self.shared.epochs.read().newest().size() == 1;
+        let is_alone = self.shared.durable.epochs().newest().size() == 1;
         let is_there = if is_alone { Store::has_batch } else { Store::can_reach_batch };
         let mut batches = Vec::new();
         for header in blocks.iter().flat_map(|block| block.batches()) {
@@ -157,24 +159,6 @@ impl Reader {
             doubts.raise(history, file, Cause::FailedRead);
         }
         excerpt
-    }
-
-    fn ancestors(
-        &self,
-        heights: RangeInclusive<Height>,
-        budget_bytes: usize,
-        has_time: HasTime,
-    ) -> Vec<Arc<Block>> {
-        let (mut blocks, mut size_bytes) = (Vec::new(), 0);
-        for height in in_time((heights.start().0..=heights.end().0).rev().map(Height), has_time) {
-            let Ok(block) = self.shared.block(height) else { break };
-            size_bytes += codec::encoded_size(&block);
-            if size_bytes > budget_bytes && !blocks.is_empty() {
-                break;
-            }
-            blocks.push(block);
-        }
-        blocks
     }
 
     fn results(&self, peer: ValidatorIndex, heights: Vec<Height>, has_time: HasTime) -> Loaded {

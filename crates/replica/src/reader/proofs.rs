@@ -37,7 +37,7 @@ impl Reader {
         is_reading_on: bool,
     ) -> Result<ProvenResults, ReadError> {
         let (height, shared) = (results.height, &self.shared);
-        let committee = shared.epochs.read().newest().clone();
+        let committee = shared.durable.epochs().newest().clone();
         let (epoch, root) = (committee.epoch(), committee.root().height);
         if height <= root && committee.earlier_results().is_some() {
             let path = shared.results_path(height, root)?;
@@ -86,7 +86,7 @@ impl Reader {
         let heights = first.0..=self.shared.executed_height().min(last).0;
         for results in heights.map_while(|height| self.shared.results(Height(height)).ok()) {
             if results.entry_count > 0 && self.shared.signatures(results.height).is_none() {
-                self.shared.report(Missing::Signatures(results));
+                self.shared.doubts.report(Missing::Signatures(results));
             }
         }
     }

@@ -33,8 +33,9 @@ impl Listing {
     pub fn lacks(&mut self, history: &History, id: FileId, now: Duration) -> bool {
         let group = id.number.0 / GROUP_CUTS;
         self.0.take_if(|(listed, until, _)| *listed != group || *until <= now);
-        let list =
-            || Some(history.archive()?.list(group).ok()?.iter().map(|it| it.number).collect());
+        let list = || {
+            Some(history.archive()?.list_chunks(group).ok()?.iter().map(|it| it.number).collect())
+        };
         let (.., cuts) = self.0.get_or_insert_with(|| (group, now + super::RETRY, list()));
         cuts.as_ref().is_some_and(|cuts| !cuts.contains(&id.number))
     }
@@ -56,7 +57,8 @@ pub(super) fn check(history: &History, id: FileId, place: Place, depth: Depth) -
         Depth::Probe(choice) => Chunk::open(pages).and_then(|chunk| chunk.probe(choice)),
         Depth::Full => Chunk::open(pages).and_then(|chunk| chunk.check()),
     };
-    let is_out = || history.archive().is_some_and(|it| it.list(id.number.0 / GROUP_CUTS).is_err());
+    let is_out =
+        || history.archive().is_some_and(|it| it.list_chunks(id.number.0 / GROUP_CUTS).is_err());
     match read {
         Ok(()) => Verdict::Sound,
         Err(Error::Unavailable(_)) if place == Place::Archive && is_out() => Verdict::Outage,
@@ -72,7 +74,7 @@ pub(crate) fn reads_back(history: &History, id: FileId) -> bool {
 /// Reads the pieces that this validator should have of a chunk. A probe reads in only one.
 pub(super) fn check_pieces(shared: &Shared, id: FileId, depth: Depth) -> Verdict {
     let pieces = Vec::from_iter(shared.pieces_due(id).iter());
-    let Some(archive) = shared.archive().filter(|_| !pieces.is_empty()) else {
+    let Some(archive) = shared.history.archive().filter(|_| !pieces.is_empty()) else {
         return Verdict::Sound;
     };
     let read = match depth {
@@ -94,7 +96,8 @@ pub(crate) fn keep_pieces(
     id: FileId,
     pieces: PieceSet,
 ) -> Result<Option<Digest>, Error> {
-    let archive = shared.archive().ok_or(Error::Unavailable("pieces need an archive".into()))?;
+    let archive =
+        shared.history.archive().ok_or(Error::Unavailable("pieces need an archive".into()))?;
     // In an outage all would seem lost.
     archive.piece_numbers()?;
     let copy = uncached(&shared.history, id, home_of(&shared.history, id));

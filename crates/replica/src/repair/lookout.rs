@@ -4,10 +4,9 @@
 //! folder was restored, or objects were copied in later. A [`trial`] finds any block, batch, vote,
 //! seal or handover that the archive would add.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidewater_history::{Archive, Remote};
+use tidewater_history::Archive;
 use tidewater_protocol::{CutNumber, Height};
 use tidewater_storage::Error;
 
@@ -52,7 +51,7 @@ impl Lookout {
             self.retry_at = Some(now);
         }
         let is_due = (stands_still || self.retry_at.is_none()) && self.look_at <= now;
-        let Some(archive) = shared.archive().filter(|_| is_due) else { return false };
+        let Some(archive) = shared.history.archive().filter(|_| is_due) else { return false };
         (self.look_at, self.has_just_read) = (now + INTERVAL, true);
         let has_more = self.has_more(shared, archive).unwrap_or(false);
         let retry_at = self.retry_at.get_or_insert(now + REST_AFTER_FAILURE);
@@ -68,11 +67,11 @@ impl Lookout {
             seal: archive.seals()?.next().transpose()?.map(|(cut, _)| cut),
             endings: archive.endings()?,
             has_next_handover: matches!(archive.handover(store.epoch().next()), Ok(Some(_))),
-            durable_height: shared.durable_height(),
+            durable_height: shared.durable.height(),
             damage_count: store.damage_count(),
         };
         // That start may also have left out a checkpoint or a replay. A bare mount point answers too.
-        if shared.has_passed_over_archive.load(Relaxed) {
+        if shared.outlook.now().has_passed_over_archive {
             return Ok(outline.seal.is_some()
                 || !outline.endings.is_empty()
                 || archive.is_marked());
@@ -81,7 +80,7 @@ impl Lookout {
             return Ok(false);
         }
         let (founders, undone) =
-            (shared.epochs.read().first().clone(), shared.undone.get().copied());
+            (shared.durable.epochs().first().clone(), shared.outlook.now().undone);
         let finding = trial(store, history.table(), archive, founders, undone)?;
         self.exhausted = (finding == Finding::Nothing).then_some(outline);
         Ok(finding == Finding::More)

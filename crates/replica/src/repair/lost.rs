@@ -4,7 +4,6 @@
 //! copy and in their pieces, while all members were connected. Repair goes on seeking it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_history::{FileId, FileKind};
@@ -35,11 +34,11 @@ impl Losses {
     }
 
     pub fn step(&mut self, shared: &Shared, now: Duration) {
-        let hears_all = shared.hears_all_members.load(Relaxed);
+        let hears_all = shared.outlook.now().hears_all_members;
         self.all_heard_since = self.all_heard_since.or(Some(now)).filter(|_| hears_all);
         self.lost_at.retain(|&id, _| hears_all && shared.doubts.contains(id));
         let lost = self.lost_at.iter().filter(|(_, at)| **at <= now).map(|(id, _)| id.number);
-        *shared.lost_cuts.lock() = lost.collect();
+        shared.findings.0.write().lost_cuts = lost.collect();
     }
 }
 
@@ -47,5 +46,5 @@ impl Losses {
 fn time_to_remake(shared: &Shared, id: FileId) -> Duration {
     let cut = shared.found(shared.history.table().get(id.number));
     let is_new = cut.is_none_or(|cut| shared.store.holds_block(cut.last_height));
-    GIVE_WAY_AFTER * if is_new { shared.epochs.read().newest().size() as u32 } else { 0 }
+    GIVE_WAY_AFTER * if is_new { shared.durable.epochs().newest().size() as u32 } else { 0 }
 }

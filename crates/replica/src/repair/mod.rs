@@ -20,8 +20,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::{RwLock, RwLockReadGuard};
 use tidewater_history::{FileId, FileKind, GROUP_CUTS, Part, Peers, Place};
-use tidewater_protocol::PieceSet;
+use tidewater_protocol::{BlockResults, CutNumber, Height, PieceSet};
 use tidewater_storage::Error;
 
 use self::check::{Depth, Listing, Verdict, check, home_of};
@@ -38,6 +39,7 @@ pub(crate) use self::scrub::{chunks_read_since, is_overdue};
 use self::target::Target;
 use crate::doubts::Cause;
 use crate::pulses::Pulse;
+use crate::recovery::Start;
 use crate::shared::{Shared, unless_fatal};
 
 /// The rest before anything that has failed is tried again.
@@ -53,6 +55,32 @@ const STATE_WINDOW_PARTS: usize = Peers::MAX_HELD_BYTES / Part::MAX_BYTES as usi
 const GIVE_WAY_AFTER: Duration = Duration::from_secs(20);
 /// While readers use archived chunks, one listing so often shows whether those are still there.
 const USED_LISTING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What repair has to tell the other workers.
+#[derive(Default)]
+pub(crate) struct Found {
+    /// The last block that was executed here before a join, until it is known to be the network's.
+    pub own_past: Option<BlockResults>,
+    /// The cuts whose chunks no member supplies, ascending.
+    pub lost_cuts: Vec<CutNumber>,
+    /// A join has long come no closer to its end.
+    pub is_join_outpaced: bool,
+    /// Another start would get up to this height.
+    pub restart_below: Height,
+}
+
+/// No other lock is taken while this one is held.
+pub(crate) struct Findings(RwLock<Found>);
+
+impl Findings {
+    pub fn new(own_past: Option<BlockResults>) -> Self {
+        Self(Found { own_past, ..Found::default() }.into())
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, Found> {
+        self.0.read()
+    }
+}
 
 /// Reviews history and mends it, in steps that may wait for the archive.
 pub struct Repairer {
@@ -75,11 +103,11 @@ pub struct Repairer {
 }
 
 impl Repairer {
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, pulse: Arc<Pulse>, start: &Start) -> Self {
         let (reviewer, downloads, retry_at, delivered, listing, room) = Default::default();
-        let (target, remaker) = (Target::new(&shared), Remaker::new(&shared));
+        let (target, remaker) = (Target::new(&shared, start), Remaker::new(&shared, start));
         Self {
-            pulse: shared.pulses.add(),
+            pulse,
             shared,
             reviewer,
             downloads,
@@ -227,7 +255,7 @@ impl Repairer {
     /// Makes those of a chunk's pieces that are lacking, if there is a copy to make them from.
     fn mend_pieces(&self, id: FileId, pieces: PieceSet) -> Verdict {
         let history = &self.shared.history;
-        let Some(archive) = self.shared.archive().filter(|_| !pieces.is_empty()) else {
+        let Some(archive) = self.shared.history.archive().filter(|_| !pieces.is_empty()) else {
             return Verdict::Sound;
         };
         let kept = keep_pieces(&self.shared, id, pieces).and_then(|root| {
@@ -306,7 +334,7 @@ impl Repairer {
 
     /// H10: the history that a join brings must hold the last block that was executed before it.
     fn compare_with_own_past(&self) -> Result<(), Error> {
-        let Some(own) = *self.shared.own_past.lock() else { return Ok(()) };
+        let Some(own) = self.shared.findings.read().own_past else { return Ok(()) };
         let Shared { history, doubts, .. } = &*self.shared;
         let cut = self.shared.found(history.table().by_height(own.height));
         let is_local = cut.is_some_and(|cut| history.shelf().has(FileId::chunk(&cut)));
@@ -315,7 +343,7 @@ impl Repairer {
         }
         match self.shared.results(own.height) {
             Ok(theirs) if theirs != own => return Err(Error::Forked(own.height)),
-            Ok(_) => *self.shared.own_past.lock() = None,
+            Ok(_) => self.shared.findings.0.write().own_past = None,
             Err(_) => {}
         }
         Ok(())

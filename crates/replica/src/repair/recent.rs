@@ -44,7 +44,7 @@ impl RecentBlocks {
             self.lacking.iter().try_for_each(|&height| mend(shared, height))?;
         }
         self.passed = self.passed.max(chunked);
-        let newest = shared.executed_height().min(shared.durable_height());
+        let newest = shared.executed_height().min(shared.durable.height());
         while self.passed < newest && self.lacking.len() < MAX_LACKING {
             self.passed = self.passed.next();
             if !is_held(shared, self.passed) && self.lacking.insert(self.passed) {

@@ -4,7 +4,7 @@
 //! starts again, and executes that cut before it loads its newest checkpoint. If that checkpoint is
 //! what lacks the file, the start falls back on an older one, and the cuts that follow make it again.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_history::{FileId, FileKind, GROUP_CUTS, History, in_waves, named_checkpoints};
@@ -15,8 +15,9 @@ use super::check::{Depth, Verdict, check, home_of};
 use super::{GIVE_WAY_AFTER, reads_back};
 use crate::checkpoint::Checkpoints;
 use crate::doubts::Cause;
-use crate::replay;
+use crate::recovery::Start;
 use crate::shared::{Shared, unless_fatal};
+use crate::{OpeningCheck, replay};
 
 /// A start loads about so much state in a second, with time to spare.
 const STATE_BYTES_PER_S: u64 = 200 << 20;
@@ -34,16 +35,14 @@ pub(super) struct Remaker {
     quiet_since: Option<Duration>,
     judge_replay_at: Duration,
     judge_opening_at: Duration,
+    can_read_opening: Arc<OpeningCheck>,
 }
 
 impl Remaker {
-    pub fn new(shared: &Shared) -> Self {
-        Self {
-            tried: shared.doubts.lost(),
-            quiet_since: None,
-            judge_replay_at: Duration::ZERO,
-            judge_opening_at: Duration::ZERO,
-        }
+    pub fn new(shared: &Shared, start: &Start) -> Self {
+        let (quiet_since, judge_replay_at, judge_opening_at) = Default::default();
+        let (tried, can_read_opening) = (shared.doubts.lost(), start.can_read_opening.clone());
+        Self { tried, quiet_since, judge_replay_at, judge_opening_at, can_read_opening }
     }
 
     pub fn on_progress(&mut self) {
@@ -66,12 +65,13 @@ impl Remaker {
         {
             return Ok(());
         }
+        let can_begin_at = |start| start > Height(0) || (self.can_read_opening)();
         let would_bring_it = if id.kind == FileKind::State {
             if now < self.judge_replay_at || !is_in_newest_checkpoint(shared, id) {
                 return Ok(());
             }
             self.judge_replay_at = now + JUDGING_INTERVAL;
-            can_replay_state(shared, quiet.saturating_sub(patience(shared, id.kind)))
+            can_replay_state(shared, quiet.saturating_sub(patience(shared, id.kind)), can_begin_at)
         } else {
             let Some(start) =
                 start_to_remake_chunk(shared, id).filter(|_| self.judge_opening_at <= now)
@@ -79,7 +79,7 @@ impl Remaker {
                 return Ok(());
             };
             self.judge_opening_at = now + JUDGING_INTERVAL;
-            can_begin_at(shared, start)
+            can_begin_at(start)
         };
         if would_bring_it {
             shared.doubts.raise(&shared.history, id, Cause::FailedCheck);
@@ -89,7 +89,7 @@ impl Remaker {
             if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
                 tracing::warn!(file = id.name(), "starting again, to make a lost file");
                 self.tried.push(id);
-                *shared.restart_below.lock() = Height(u64::MAX);
+                shared.findings.0.write().restart_below = Height(u64::MAX);
             }
         }
         Ok(())
@@ -98,7 +98,7 @@ impl Remaker {
 
 /// Makes the table's lost sheets from the cuts in the archive.
 fn remake_sheets(shared: &Shared) -> Result<(), Error> {
-    let Some(archive) = shared.archive() else { return Ok(()) };
+    let Some(archive) = shared.history.archive() else { return Ok(()) };
     let table = shared.history.table();
     let groups = in_waves(0..table.count() / GROUP_CUTS, |&group| archive.cuts(group));
     table.mend(groups.map_while(Result::ok).flatten())
@@ -122,10 +122,6 @@ fn start_to_remake_chunk(shared: &Shared, id: FileId) -> Option<Height> {
     (newest == shared.newest_sound_checkpoint()).then(way)?.map(|(_, start)| start)
 }
 
-fn can_begin_at(shared: &Shared, start: Height) -> bool {
-    start > Height(0) || shared.opening_check.get().is_none_or(|is_readable| is_readable())
-}
-
 fn is_in_newest_checkpoint(shared: &Shared, id: FileId) -> bool {
     let own = shared.checkpoints.up_to(shared.executed_height());
     own.first().is_some_and(|it| it.files().contains(&id))
@@ -133,11 +129,16 @@ fn is_in_newest_checkpoint(shared: &Shared, id: FileId) -> bool {
 
 /// Whether a start would get back to the state in memory, and may begin so long after an ordinary turn.
 /// That state may be the only one, so all that the start needs is read first.
-fn can_replay_state(shared: &Shared, overdue: Duration) -> bool {
+fn can_replay_state(
+    shared: &Shared,
+    overdue: Duration,
+    can_begin_at: impl Fn(Height) -> bool,
+) -> bool {
     let Shared { store, history, checkpoints, .. } = shared;
     let own = shared.newest_sound_checkpoint().and_then(|height| checkpoints.at(height));
     // In this order a start tries them: its own, the archive's, and genesis.
-    let archive = shared.archive().filter(|_| own.is_none() && !store.holds_block(Height(1)));
+    let archive =
+        shared.history.archive().filter(|_| own.is_none() && !store.holds_block(Height(1)));
     let archived = archive.and_then(|archive| {
         let (table, end) = (history.table(), CutNumber(history.table().count()));
         Some(named_checkpoints(archive, end, |number| table.get(number)).next()?.ok()?.1.manifest)
@@ -147,7 +148,7 @@ fn can_replay_state(shared: &Shared, overdue: Duration) -> bool {
         has_turn_to_replay(shared, start, overdue)
             // The log forgets the records that this finds damaged.
             && store.segments().into_iter().all(|it| store.check_segment(it).is_ok())
-            && can_begin_at(shared, start)
+            && can_begin_at(start)
             && has_blocks_after(shared, start)
             // Reading takes long, and another member may have gone meanwhile.
             && has_turn_to_replay(shared, start, overdue)
@@ -168,7 +169,7 @@ fn has_turn_to_replay(shared: &Shared, start: Height, overdue: Duration) -> bool
     let turn = Duration::from_secs(size_bytes / REPLAY_BYTES_PER_S);
     size_bytes <= SHORT_REPLAY_BYTES
         || (overdue >= turn * shared.place_in_committee() as u32
-            && !shared.is_needed_for_quorum.load(Relaxed))
+            && !shared.outlook.now().is_needed_for_quorum)
 }
 
 /// Whether each later block is in the write log, or in a chunk that can be read without peers.
@@ -177,7 +178,7 @@ fn has_blocks_after(shared: &Shared, mut height: Height) -> bool {
     while height < executed {
         let cut = shared.found(history.table().by_height(height.next()));
         let last = cut.map_or(executed, |it| it.last_height);
-        let is_in_log = |height| shared.is_in_log(Height(height)).unwrap_or(false);
+        let is_in_log = |height| shared.store.holds_whole_block(Height(height)).unwrap_or(false);
         let is_sound = |id| check(history, id, home_of(history, id), Depth::Full) == Verdict::Sound;
         if !(height.next().0..=last.0).all(is_in_log)
             && !cut.is_some_and(|it| is_sound(FileId::chunk(&it)))
@@ -198,10 +199,6 @@ pub(crate) fn way_to_remake(
 ) -> Option<(Cut, Height)> {
     let cut = history.table().get(id.number).ok()?.filter(|cut| FileId::chunk(cut) == id)?;
     let start = checkpoints.up_to(cut.first_height - 1).first().map_or(Height(0), |it| it.height());
-    let is_in_log = |height| {
-        let block = store.block(Height(height)).ok().flatten();
-        block.is_some_and(|it| it.batches().iter().all(|it| store.holds_batch(it.digest())))
-    };
     let mut heights = [cut.last_height.0].into_iter().chain(start.next().0..cut.last_height.0);
-    heights.all(is_in_log).then_some((cut, start))
+    heights.all(|it| store.sound_block(Height(it)).is_some()).then_some((cut, start))
 }

@@ -160,6 +160,7 @@ impl Review {
         now: Duration,
     ) -> Result<(), Error> {
         let Shared { store, history, doubts, .. } = shared;
+        let archive = history.archive();
         match &mut self.stage {
             Stage::Segments(left) if let Some(&segment) = left.last() => {
                 store.check_segment(segment)?;
@@ -201,7 +202,7 @@ impl Review {
             // on the archive.
             Stage::Reading { end: 0, .. } => {
                 doubts.on_history_passed(self.meets);
-                let base = shared.archive().map(|it| inspect(shared, it, &self.local)).transpose();
+                let base = archive.map(|it| inspect(shared, it, &self.local)).transpose();
                 let mut due = Vec::new();
                 if let Some(base) = unless_fatal(base)?.flatten() {
                     due = next_turn(&self.local.drain(..).collect(), last_state.copy);
@@ -209,7 +210,7 @@ impl Review {
                 }
                 self.stage = Stage::Base(due);
             }
-            Stage::Base(left) if let Some((&file, archive)) = left.last().zip(shared.archive()) => {
+            Stage::Base(left) if let Some((&file, archive)) = left.last().zip(archive) => {
                 left.pop();
                 match unless_fatal(archive.gives_back(file))? {
                     Some(true) => {}
@@ -320,16 +321,13 @@ fn list_group(
     let mut lacking =
         Vec::from_iter(chunks.clone().filter(|it| !local.contains(it) && !history.is_spare(*it)));
     if let Some(archive) = history.archive().filter(|_| !lacking.is_empty()) {
-        let archived = archive.list(group).inspect_err(|_| doubts.on_outage())?;
+        let archived = archive.list_chunks(group).inspect_err(|_| doubts.on_outage())?;
         lacking.retain(|id| !archived.contains(id) || history.shelf().has(*id));
     }
     let coded = Vec::from_iter(chunks.filter(|&it| !shared.pieces_due(it).is_empty()));
-    if let Some(archive) = shared.archive() {
-        lacking.extend(
-            archive
-                .without_pieces(&coded, shared.duty().pieces)
-                .inspect_err(|_| doubts.on_outage())?,
-        );
+    if let Some(archive) = history.archive() {
+        let unlisted = archive.without_pieces(&coded, shared.duty().pieces);
+        lacking.extend(unlisted.inspect_err(|_| doubts.on_outage())?);
     }
     lacking.into_iter().for_each(|id| doubts.raise(history, id, Cause::Unlisted));
     Ok(cuts)

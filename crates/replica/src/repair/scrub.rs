@@ -16,8 +16,6 @@ use crate::shared::{Shared, unless_fatal};
 const BYTES_PER_S: f64 = 8.0 * 1_048_576.0;
 /// A small chunk counts as this large, since it takes as many requests.
 const LEAST_CHUNK_BYTES: u64 = 1 << 20;
-/// A larger chunk is read so much at a time, with a pause after each, to leave the disk to others.
-const SLICE_BYTES: u64 = 4 << 20;
 /// A step may come this late without slowing the round.
 const SLACK: Duration = Duration::from_secs(1);
 /// After a start, and the least from the beginning of one round to that of the next. A rest after
@@ -87,7 +85,7 @@ impl Slices {
         let mut places = vec![home_of(history, id), Place::Archive];
         places.dedup();
         let copies = places.into_iter().filter_map(|it| history.pages(id, it, Caching::Bypassed));
-        (id.size_bytes > SLICE_BYTES && shared.pieces_due(id).is_empty()).then(|| Self {
+        (id.size_bytes > Pages::STEP_BYTES && shared.pieces_due(id).is_empty()).then(|| Self {
             id,
             copies: copies.collect(),
             read_bytes: 0,
@@ -96,23 +94,16 @@ impl Slices {
 
     /// Says whether the next slice of each copy is sound.
     fn read_next(&mut self) -> bool {
-        let range = self.read_bytes..self.id.size_bytes.min(self.read_bytes + SLICE_BYTES);
+        let range = self.read_bytes..self.id.size_bytes.min(self.read_bytes + Pages::STEP_BYTES);
         self.read_bytes = range.end;
         self.copies.iter().all(|it| it.read(range.clone()).is_ok())
     }
 }
 
 impl Scrubber {
-    pub(crate) fn new(shared: Arc<Shared>, readers: u32) -> Self {
-        Self {
-            pulse: shared.pulses.add(),
-            shared,
-            readers,
-            claimed: None,
-            slices: None,
-            next_at: None,
-            began_at: None,
-        }
+    pub(crate) fn new(shared: Arc<Shared>, pulse: Arc<Pulse>, readers: u32) -> Self {
+        let (claimed, slices, next_at, began_at) = Default::default();
+        Self { shared, pulse, readers, claimed, slices, next_at, began_at }
     }
 
     /// Reads a chunk, or a slice of it, if one is due, and says whether one was. `now` is by any clock that never goes
@@ -148,8 +139,8 @@ impl Scrubber {
         if let Some(mut slices) = self.slices.take()
             && slices.read_next()
         {
-            let pause =
-                pause_for(slices.id).div_f64(slices.id.size_bytes.div_ceil(SLICE_BYTES) as f64);
+            let pause = pause_for(slices.id)
+                .div_f64(slices.id.size_bytes.div_ceil(Pages::STEP_BYTES) as f64);
             *next_at = (*next_at).clamp(now.saturating_sub(SLACK), now) + pause;
             if slices.read_bytes < slices.id.size_bytes {
                 self.slices = Some(slices);

@@ -9,7 +9,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_history::{Checkpoint, FileId};
@@ -19,6 +18,7 @@ use tidewater_storage::Error;
 use super::GIVE_WAY_AFTER;
 use super::lookout::Lookout;
 use crate::doubts::Cause;
+use crate::recovery::Start;
 use crate::shared::{Shared, unless_fatal};
 
 /// A join that has come no closer to its end for this long is reported.
@@ -33,12 +33,20 @@ pub(super) struct Target {
     lookout: Lookout,
     /// The least that this join has lacked of a checkpoint, in bytes, and when.
     closest: Option<(u64, Duration)>,
+    left_to_peers: Height,
 }
 
 impl Target {
-    pub fn new(shared: &Shared) -> Self {
+    pub fn new(shared: &Shared, start: &Start) -> Self {
         let (heights, raised, progress, closest) = Default::default();
-        Self { heights, raised, progress, lookout: Lookout::new(shared), closest }
+        Self {
+            heights,
+            raised,
+            progress,
+            lookout: Lookout::new(shared),
+            closest,
+            left_to_peers: start.left_to_peers,
+        }
     }
 
     /// Says whether peers are having their chance. Nothing may wait for the archive meanwhile.
@@ -47,8 +55,8 @@ impl Target {
         self.watch_pace(shared, now);
         self.progress.take_if(|(before, _)| *before != progress);
         self.progress.get_or_insert((progress, now));
-        let has_passed_over_archive = shared.has_passed_over_archive.load(Relaxed);
-        let awaited = Some(*shared.left_to_peers.lock()).filter(|it| progress.0 < *it);
+        let has_passed_over_archive = shared.outlook.now().has_passed_over_archive;
+        let awaited = Some(self.left_to_peers).filter(|it| progress.0 < *it);
         let stands_still = self.stands_still(now);
         let answers = self.lookout.is_worth_a_start(shared, stands_still, now);
         // A look can take long, and peers may have helped meanwhile.
@@ -56,12 +64,12 @@ impl Target {
             return Ok(has_passed_over_archive);
         }
         if let Some(awaited) = awaited.or(answers.then_some(Height(u64::MAX)))
-            && *shared.restart_below.lock() != awaited
+            && shared.findings.read().restart_below != awaited
         {
             tracing::warn!("peers do not help, so this validator starts again with its archive");
             shared.doubts.give_up_on_peers();
             if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
-                *shared.restart_below.lock() = awaited;
+                shared.findings.0.write().restart_below = awaited;
             }
         }
         Ok(false)
@@ -80,7 +88,9 @@ impl Target {
             self.closest.map_or(present, |closest| closest.min(present))
         });
         let is_outpaced = self.closest.is_some_and(|(_, at)| at + LONGEST_SETBACK <= now);
-        if !shared.is_join_outpaced.swap(is_outpaced, Relaxed) && is_outpaced {
+        if !std::mem::replace(&mut shared.findings.0.write().is_join_outpaced, is_outpaced)
+            && is_outpaced
+        {
             tracing::error!(
                 "the join has come no closer to its end for {} s; check this validator's links, disk and CPU",
                 LONGEST_SETBACK.as_secs()
@@ -117,13 +127,13 @@ impl Target {
         };
         if let Some(target) = targets.iter().rfind(is_complete) {
             let executed = Some(head).filter(|head| head.height > Height(0));
-            let own_past = target.own_past.or(*shared.own_past.lock()).or(executed);
+            let own_past = target.own_past.or(shared.findings.read().own_past).or(executed);
             let whole = Checkpoint { own_past, ..(**target).clone() };
             if unless_fatal(checkpoints.save(store, whole.into()))?.is_some() {
                 checkpoints.set_target(None);
                 // The doubts about the other targets' files go with them.
                 (self.heights, self.raised) = Default::default();
-                *shared.restart_below.lock() = target.height();
+                shared.findings.0.write().restart_below = target.height();
             }
         }
         Ok(lacking.len())

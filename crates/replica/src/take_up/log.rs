@@ -69,11 +69,8 @@ impl Folder<'_> {
             return Ok(());
         }
         let is_held = |height| {
-            let block = store.block(Height(height)).ok().flatten();
-            block.is_some_and(|it| {
-                (it.height() < last.0 || it.digest() == last.1)
-                    && it.batches().iter().all(|it| store.holds_batch(it.digest()))
-            })
+            let block = store.sound_block(Height(height));
+            block.is_some_and(|it| it.height() < last.0 || it.digest() == last.1)
         };
         if (start.0.next().0..=last.0.0).all(is_held) {
             self.bridged = Some(last);

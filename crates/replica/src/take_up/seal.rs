@@ -1,6 +1,6 @@
 //! Taking the newest seal, with its table of cuts and the checkpoint from which a replay begins.
 
-use tidewater_history::{Caching, FileKind, GROUP_CUTS, Item, Lack, in_waves};
+use tidewater_history::{FileKind, GROUP_CUTS, Item, Lack, in_waves};
 use tidewater_protocol::{CertifiedSeal, Cut, CutNumber, CutRanges, Digest, Seal, codec};
 use tidewater_storage::Error;
 
@@ -69,12 +69,11 @@ impl Folder<'_> {
             self.table.append(cuts.ok_or_else(spoiled)?)?;
         }
         self.table.append(newest)?;
-        let archive = (self.archive as _, |file| self.archive.pages(file, Caching::Bypassed));
         let end = seal.statement.seal.cut.next();
         let newest = self.archive.checkpoints()?.next().transpose()?.map(|(number, _)| number);
         let own = self.store.checkpoints()?.pop().map(|it| self.table.by_height(it)).transpose()?;
         if own.flatten().map(|cut| cut.number) < newest {
-            take_from_archive(self.store, self.table, archive, self.epochs.newest(), end)?;
+            take_from_archive(self.store, self.table, self.archive, self.epochs.newest(), end)?;
         }
         unless_spoiled(self.take_log(name, None))?;
         self.store.sync()?;

@@ -8,7 +8,7 @@ use tidewater_protocol::{
     Action, BookClaim, BookEntry, Currency, Head, Height, Order, Outcome, Position, Reference,
     Transfer, TransferOrder, WalletId,
 };
-use tidewater_replica::{BookOrigin, BookRead, ProvenTransfer, ReadError};
+use tidewater_replica::{BookOrigin, BookRead, ProvenTransfer, ReadError, Reader};
 use tidewater_storage::Disk;
 use tidewater_testkit::{START, TestNetwork};
 use tidewater_validator::{Assignment, Write};
@@ -168,7 +168,10 @@ fn an_opening_entry_leads_to_exactly_the_earlier_debits() {
         let Some((currency, count)) = entry.earlier_debits() else { continue };
         let is_debit = |it: &&ProvenTransfer| it.transfer.debits(wallet, currency);
         let earlier = log[..opened.0 as usize].iter().rev().filter(is_debit);
-        let page = rig.reader().debits((wallet, currency), Some(entry.position()), 100).unwrap();
+        let page = rig
+            .reader()
+            .debits((wallet, currency), Some(entry.position()), 100, Reader::proven)
+            .unwrap();
         assert!(page.entries.iter().eq(earlier) && page.next.is_none());
         assert_eq!(page.entries.len() as u64, count);
         credits += usize::from(!is_debit(&&log[entry.position().0 as usize]));
@@ -365,7 +368,9 @@ fn the_coded_cuts_of_a_book_and_of_its_records_are_sought_together() {
         while signposts.step().unwrap() {}
         let gatherer = rig.reader().history().gatherer();
         match wants_records {
-            true => assert!(rig.reader().records(wallet, &positions, || true).is_err()),
+            true => {
+                assert!(rig.reader().records(wallet, &positions, || true, Reader::proven).is_err())
+            }
             false => assert!(read_book(&rig, QUIET, (0, 50), Some(&signposts)).is_err()),
         }
         let requests = gatherer.take_requests(rig.now).into_iter();
@@ -396,7 +401,8 @@ fn a4_an_archived_book_and_its_records_take_a_few_round_trips_however_many_cuts_
     assert!(book == read_book(&peer, QUIET, (0, 50), None) && trips <= 10, "{trips}");
 
     let positions = Vec::from_iter(book.unwrap().iter().map(BookEntry::position));
-    let (records, trips) = round_trips(&rig, || rig.reader().records(wallet, &positions, || true));
+    let (records, trips) =
+        round_trips(&rig, || rig.reader().records(wallet, &positions, || true, Reader::proven));
     assert!(records.unwrap().iter().map(position).eq(positions) && trips <= 10, "{trips}");
 }
 
@@ -411,23 +417,34 @@ fn records_come_in_the_order_that_was_asked_and_only_if_the_wallet_signed_them()
         let mixed =
             [&own[..], &own[3..4], &own[3..4], &Vec::from_iter(own.iter().rev().cloned())].concat();
         let positions = Vec::from_iter(mixed.iter().map(position));
-        assert!(reader.records(wallet, &positions, || true).unwrap() == mixed);
-        let unproven = reader.unproven_records(wallet, &positions, || true).unwrap();
+        assert!(reader.records(wallet, &positions, || true, Reader::proven).unwrap() == mixed);
+        let unproven = reader.records(wallet, &positions, || true, Reader::unproven).unwrap();
         assert!(unproven.iter().map(|it| &it.entry).eq(mixed.iter().map(|it| it.receipt.entry())));
-        assert!(mixed.starts_with(&reader.records(wallet, &positions, || false).unwrap()));
+        assert!(
+            mixed.starts_with(
+                &reader.records(wallet, &positions, || false, Reader::proven).unwrap()
+            )
+        );
         assert!(
             wallet == history.network.wallet(BUSY)
                 || own.iter().any(|it| it.receipt.entry().outcome != Outcome::Applied)
         );
 
         for (other, transfer) in log.iter().map(|it| (position(it), &it.transfer)) {
-            let read = reader.records(wallet, &[positions[0], other], || true).unwrap();
+            let read =
+                reader.records(wallet, &[positions[0], other], || true, Reader::proven).unwrap();
             assert_eq!(read.len(), 1 + usize::from(transfer.sender() == wallet));
         }
     }
     let (payee, credit) = (history.network.wallet(LATE), position(&log[0]));
-    assert_eq!(reader.records(payee, &[credit], || true), Err(ReadError::NotSigned));
+    assert_eq!(
+        reader.records(payee, &[credit], || true, Reader::proven),
+        Err(ReadError::NotSigned)
+    );
     for beyond in [log.len() as u64, u64::MAX].map(Position) {
-        assert_eq!(reader.records(payee, &[beyond, credit], || true), Err(ReadError::Behind));
+        assert_eq!(
+            reader.records(payee, &[beyond, credit], || true, Reader::proven),
+            Err(ReadError::Behind)
+        );
     }
 }

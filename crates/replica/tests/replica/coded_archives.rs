@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_history::{Archive, Archiver, FileId, Remote, pieces};
+use tidewater_history::{Archive, Archiver, FileId, pieces};
 use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
 use tidewater_replica::Replica;
 use tidewater_storage::disk::{Caching, Listed, Objects, Pieces};
@@ -133,8 +133,7 @@ fn w4_an_archive_on_the_data_disk_leaves_its_reserve_and_begins_no_step_that_doe
     let identity = Identity { network: network.committee.network(), owner: 0 };
     let objects = Arc::new(Beside(rig.objects(), rig.disk.clone()));
     let archive = Arc::new(Archive::new(objects, identity, [0; 32]).beside(&store));
-    let chunks =
-        tidewater_history::History::beside(&store, Some(archive.clone() as Arc<dyn Remote>));
+    let chunks = tidewater_history::History::beside(&store, Some(archive.clone()));
     let (founders, opening) = (network.committee.clone(), &network.opening_balances);
     rig.replica = Replica::open(store.clone(), chunks.clone(), founders, opening).unwrap();
     (rig.repairer, rig.archiver) = (rig.replica.keeper.repairer(), None);

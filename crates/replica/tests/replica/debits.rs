@@ -45,7 +45,7 @@ fn position(entry: &ProvenTransfer) -> Position {
 fn all_debits(reader: &Reader, account: (WalletId, Currency), limit: usize) -> Vec<ProvenTransfer> {
     let (mut debits, mut cursor) = (Vec::new(), reader.latest_debit(account).unwrap());
     while cursor.is_some() {
-        let page = reader.debits(account, cursor, limit).unwrap();
+        let page = reader.debits(account, cursor, limit, Reader::proven).unwrap();
         assert_eq!(page.entries.first().map(position), cursor);
         debits.extend(page.entries);
         cursor = page.next;
@@ -91,7 +91,8 @@ fn e23_a_flood_of_credits_is_never_read() {
             rig.disk.tamper(&rig.chunk_name(number), |bytes| bytes.fill(0)).unwrap();
         }
     }
-    let statement = rig.reader().statement(account.0, account.1, None, 1_000);
+    let statement =
+        rig.reader().statement((account.0, account.1), None, 1_000, |_| true, Reader::proven);
     assert!(statement.is_err() || statement.is_ok_and(|page| page.next.is_some()));
     assert_eq!(all_debits(rig.reader(), account, 100), debits);
 }

@@ -12,7 +12,7 @@ use tidewater_protocol::{
     Committee, Currency, Document, Epoch, Epochs, GenesisError, Governance, GovernanceEntry,
     Height, Member, Parameters, Position, Ready, Signature, Transfer, Verified, Verifier,
 };
-use tidewater_replica::{Error, ProvenTransfer, Replica, UnprovenEntry};
+use tidewater_replica::{Error, ProvenTransfer, Reader, Replica, UnprovenEntry};
 use tidewater_storage::{Disk, Identity, Options, Store};
 use tidewater_testkit::TestNetwork;
 use tidewater_validator::{Carryover, Missing, VotingRecord, Write};
@@ -260,12 +260,17 @@ fn h8_old_entries_without_proofs_need_no_new_signatures() {
         };
         entries.into_iter().map(strip).collect()
     };
-    let log = unproven(rig.reader().log(Position(0), 1_024).unwrap());
-    let statement = rig.reader().statement(wallet, Currency::USD, None, 200).unwrap();
+    let log = unproven(rig.reader().log(Position(0), 1_024, Reader::proven).unwrap());
+    let statement = rig
+        .reader()
+        .statement((wallet, Currency::USD), None, 200, |_| true, Reader::proven)
+        .unwrap();
     enter(&mut rig, &handover);
-    assert_eq!(rig.reader().unproven_log(Position(0), 1_024), Ok(log));
-    let page =
-        rig.reader().unproven_statement((wallet, Currency::USD), None, 200, |_| true).unwrap();
+    assert_eq!(rig.reader().log(Position(0), 1_024, Reader::unproven), Ok(log));
+    let page = rig
+        .reader()
+        .statement((wallet, Currency::USD), None, 200, |_| true, Reader::unproven)
+        .unwrap();
     assert_eq!((page.entries, page.next), (unproven(statement.entries), None));
     assert_eq!(rig.replica.keeper.take_missing(), []);
 }
@@ -276,7 +281,10 @@ fn h8_an_old_statement_with_proofs_needs_no_new_certificate_for_each_block() {
     let history = history();
     let (mut rig, handover) = at_the_end(&history);
     enter(&mut rig, &handover);
-    let page = rig.reader().statement(history.network.wallet(4), Currency::USD, None, 200).unwrap();
+    let page = rig
+        .reader()
+        .statement((history.network.wallet(4), Currency::USD), None, 200, |_| true, Reader::proven)
+        .unwrap();
     assert!(page.entries.len() > 1 && page.next.is_none());
     for ProvenTransfer { transfer, receipt } in page.entries {
         receipt.verify(transfer.id(), rig.reader().epochs().newest()).unwrap();

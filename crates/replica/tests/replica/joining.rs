@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{Height, Position};
-use tidewater_replica::ReadError;
+use tidewater_replica::{ReadError, Reader};
 use tidewater_storage::Disk;
 use tidewater_testkit::TestNetwork;
 use tidewater_validator::{Description, HistoryReply, HistoryRequest, Missing, Write};
@@ -47,7 +47,7 @@ fn a_joiner_executes_at_once_and_says_nothing_false_while_it_fills_in() {
     assert_eq!(rig.reader().head(), peer.reader().head());
     assert_eq!(checkpoint_of(&rig), checkpoint_of(&peer));
 
-    assert_eq!(rig.reader().log(Position(0), 1), Err(ReadError::Behind));
+    assert_eq!(rig.reader().log(Position(0), 1, Reader::proven), Err(ReadError::Behind));
     for unknown in [&history.logged[0], &history.late[0]] {
         assert_eq!(rig.reader().transfer(unknown.id()), Err(ReadError::Behind));
     }

@@ -3,7 +3,7 @@
 use tidewater_protocol::{
     Action, Basis, Currency, Epoch, Expired, Height, Outcome, Position, ValidatorIndex,
 };
-use tidewater_replica::{Lookup, ProvenTransfer, ReadError, Screening};
+use tidewater_replica::{Lookup, ProvenTransfer, ReadError, Reader, Screening};
 use tidewater_testkit::OPENING_BALANCE;
 use tidewater_validator::{Execution, Loaded, Read};
 
@@ -22,11 +22,11 @@ fn every_transfer_reads_back_by_id_and_by_position_with_a_receipt() {
         assert_eq!(entry.receipt.entry().position, position);
         assert!(entry.receipt.clone().verify(id, &history.network.committee).is_ok());
         assert_eq!(rig.reader().receipt(position), Ok(entry.receipt.clone()));
-        assert_eq!(rig.reader().log(position, 1), Ok(vec![entry.clone()]));
+        assert_eq!(rig.reader().log(position, 1, Reader::proven), Ok(vec![entry.clone()]));
         assert_eq!(rig.reader().transfer(id), Ok(Lookup::Settled(entry.into())));
     }
     let end = rig.reader().head().next_position();
-    assert_eq!(rig.reader().log(end, 9), Ok(Vec::new()));
+    assert_eq!(rig.reader().log(end, 9, Reader::proven), Ok(Vec::new()));
     assert_eq!(rig.reader().entry(Position(u64::MAX)), Err(ReadError::Behind));
 }
 
@@ -34,10 +34,10 @@ fn every_transfer_reads_back_by_id_and_by_position_with_a_receipt() {
 fn a_page_of_the_log_reads_few_full_batches_and_keeps_none_alive() {
     let history = History::sparse(12);
     let rig = Rig::at(&history, 12);
-    let page = rig.reader().log(Position(0), 1_024).unwrap();
+    let page = rig.reader().log(Position(0), 1_024, Reader::proven).unwrap();
     assert!(page.iter().all(|entry| entry.transfer.bytes().is_unique()), "a slice of its batch");
     assert!((2..=6).contains(&page.len()), "{} entries", page.len());
-    assert_eq!(rig.reader().log(Position(12), 1_024).unwrap().len(), 1);
+    assert_eq!(rig.reader().log(Position(12), 1_024, Reader::proven).unwrap().len(), 1);
 }
 
 #[test]
@@ -76,7 +76,11 @@ fn e12_a_statement_seeks_the_missing_signatures_of_its_whole_page_at_once() {
     }
     rig.run_to(BLOCKS);
     let (peer, wallet) = (Rig::at(&history, BLOCKS), history.network.wallet(4));
-    let read = |rig: &Rig| rig.reader().statement(wallet, Currency::USD, None, 200).unwrap();
+    let read = |rig: &Rig| {
+        rig.reader()
+            .statement((wallet, Currency::USD), None, 200, |_| true, Reader::proven)
+            .unwrap()
+    };
     assert!(read(&rig).next.is_some());
     rig.supply(&peer);
     assert_eq!(read(&rig), read(&peer));
@@ -93,9 +97,21 @@ fn a_block_without_signatures_is_uncertified_and_ends_the_log() {
     let (reader, waiting) = (rig.reader(), &history.logged[4]);
     assert_eq!(reader.transfer(waiting.id()), Err(ReadError::Uncertified));
     assert_eq!(rig.whole_log().len(), 4);
-    assert_eq!(reader.log(Position(4), 9), Err(ReadError::Uncertified), "that is not its end");
-    assert_eq!(reader.unproven_log(Position(4), 9), Err(ReadError::Uncertified));
-    let statement = |cursor| reader.statement(history.network.wallet(4), Currency::USD, cursor, 9);
+    assert_eq!(
+        reader.log(Position(4), 9, Reader::proven),
+        Err(ReadError::Uncertified),
+        "that is not its end"
+    );
+    assert_eq!(reader.log(Position(4), 9, Reader::unproven), Err(ReadError::Uncertified));
+    let statement = |cursor| {
+        reader.statement(
+            (history.network.wallet(4), Currency::USD),
+            cursor,
+            9,
+            |_| true,
+            Reader::proven,
+        )
+    };
     assert_eq!(statement(None), Err(ReadError::Uncertified), "others may have acked the latest");
     let older = statement(Some(Position(0))).unwrap();
     assert!(older.entries.iter().map(|entry| &entry.transfer).eq([&history.logged[0]]));
@@ -169,7 +185,10 @@ fn e12_a_statement_lists_every_movement_once_and_adds_up_to_the_balance() {
         let wallet = history.network.wallet(number);
         let (mut entries, mut cursor) = (Vec::new(), None);
         loop {
-            let page = rig.reader().statement(wallet, Currency::USD, cursor, 7).unwrap();
+            let page = rig
+                .reader()
+                .statement((wallet, Currency::USD), cursor, 7, |_| true, Reader::proven)
+                .unwrap();
             entries.extend(page.entries);
             let Some(next) = page.next else { break };
             cursor = Some(next);
@@ -188,7 +207,13 @@ fn e12_a_statement_lists_every_movement_once_and_adds_up_to_the_balance() {
         assert_eq!((balance.amount, balance.count), (total, entries.len() as u64));
     }
     let stranger = history.network.wallet(99);
-    let page = rig.reader().statement(stranger, Currency::USD, Some(Position(0)), 7);
+    let page = rig.reader().statement(
+        (stranger, Currency::USD),
+        Some(Position(0)),
+        7,
+        |_| true,
+        Reader::proven,
+    );
     assert_eq!(page, Err(ReadError::BadCursor));
 }
 
@@ -252,7 +277,7 @@ fn following_the_log_through_the_archive_takes_one_request_for_a_small_chunk() {
     let rig = Rig::aged(&history);
     let gets = rig.objects().requests.lock().gets;
     assert_eq!(
-        rig.reader().unproven_log(Position(0), usize::MAX).unwrap().len(),
+        rig.reader().log(Position(0), usize::MAX, Reader::unproven).unwrap().len(),
         history.logged.len()
     );
     assert!(rig.objects().requests.lock().gets - gets < rig.cuts().len());

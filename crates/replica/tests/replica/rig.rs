@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::{Archive, Archiver, Caching, FileId, Remote, Work};
+use tidewater_history::{Archive, Archiver, Caching, FileId, Work};
 use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
 use tidewater_protocol::{
     Basis, Cut, CutNumber, Epoch, Height, Position, Transfer, ValidatorIndex,
@@ -85,8 +85,7 @@ impl<'a> Rig<'a> {
         let identity = Identity { network: committee.network(), owner: 0 };
         let store = Store::open(Arc::new(disk.clone()), identity, options).unwrap();
         let archive = objects.clone().map(|it| Arc::new(Archive::new(it, identity, [0; 32])));
-        let remote = archive.clone().map(|it| it as Arc<dyn Remote>);
-        let chunks = tidewater_history::History::beside(&store, remote);
+        let chunks = tidewater_history::History::beside(&store, archive.clone());
         let archiver = archive.map(|it| Archiver::new(it, chunks.clone(), store.clone(), 0));
         let replica = Replica::open_among_peers(
             store.clone(),
@@ -295,7 +294,7 @@ impl<'a> Rig<'a> {
     }
 
     pub fn whole_log(&self) -> Vec<ProvenTransfer> {
-        self.reader().log(Position(0), usize::MAX).unwrap()
+        self.reader().log(Position(0), usize::MAX, Reader::proven).unwrap()
     }
 
     /// Looks every transfer up, and says whether all could be answered. No answer may be wrong.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_history::{Archive, Signposts};
 use tidewater_protocol::{Currency, Height, Outcome};
-use tidewater_replica::ReadError;
+use tidewater_replica::{ReadError, Reader};
 use tidewater_storage::Identity;
 use tidewater_testkit::{START, TestNetwork};
 
@@ -115,11 +115,13 @@ fn a4_a_search_has_only_a_clients_patience() {
 fn a4_an_archived_statement_takes_a_few_round_trips_however_many_lines_it_has() {
     let history = History::of(TestNetwork::with_cuts(4, 200));
     let (rig, account) = (Rig::aged(&history), (history.network.wallet(3), Currency::USD));
-    let whole = rig.reader().unproven_statement(account, None, 200, |_| true).unwrap().entries;
+    let whole =
+        rig.reader().statement(account, None, 200, |_| true, Reader::unproven).unwrap().entries;
     let (rig, old) = (rig.after_power_loss(0), &whole[whole.len() / 4..]);
     let (signposts, before) = (complete(&rig), *rig.objects().requests.lock());
     let (cursor, guide) = (Some(old[0].entry.position), signposts.guide(account, 100, || true));
-    let page = rig.reader().unproven_statement(account, cursor, 100, guide).unwrap().entries;
+    let page =
+        rig.reader().statement(account, cursor, 100, guide, Reader::unproven).unwrap().entries;
     assert!(page.len() > 50 && page == old[..old.len().min(100)]);
     let after = *rig.objects().requests.lock();
     let trips = (after.gets - after.joined_gets) - (before.gets - before.joined_gets);

@@ -12,8 +12,10 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use parking_lot::Mutex;
 
-/// Direct reads and writes must be aligned to the device's block, and no common one is larger.
-pub const BLOCK_BYTES: usize = 4096;
+/// Direct reads and writes are aligned to this, and one bad sector spoils as much. No common device's is larger.
+pub const SECTOR_BYTES: usize = 4096;
+/// A larger write goes to the kernel in parts. Its aligned copy would need fresh memory just when the log is late.
+pub const WRITE_BYTES: usize = 4 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The allocator keeps smaller blocks by itself.
 const LEAST_KEPT_BYTES: usize = 512 << 10;
@@ -42,14 +44,14 @@ impl Buffer {
             let mapped = Some(map(size_bytes.next_power_of_two()));
             return Self { mapped, allocated: Vec::new(), start: 0, size_bytes };
         }
-        let allocated = vec![0; BLOCK_BYTES + size_bytes];
-        let start = allocated.as_ptr().align_offset(BLOCK_BYTES);
+        let allocated = vec![0; SECTOR_BYTES + size_bytes];
+        let start = allocated.as_ptr().align_offset(SECTOR_BYTES);
         Self { mapped: None, allocated, start, size_bytes }
     }
 
     /// An empty one for a single write. It is soon dropped, so a few blocks may take a whole huge page.
     pub(crate) fn for_one_write(size_bytes: usize) -> Self {
-        let is_bulk = size_bytes > 8 * BLOCK_BYTES;
+        let is_bulk = size_bytes > 8 * SECTOR_BYTES;
         Self::with_capacity(if is_bulk { size_bytes.max(HUGE_PAGE_BYTES) } else { size_bytes })
     }
 
@@ -160,7 +162,7 @@ impl io::Write for Buffer {
 
 /// Whether the kernel can move these bytes without a copy.
 pub fn is_aligned(bytes: &[u8]) -> bool {
-    bytes.as_ptr().addr().is_multiple_of(BLOCK_BYTES) && bytes.len().is_multiple_of(BLOCK_BYTES)
+    bytes.as_ptr().addr().is_multiple_of(SECTOR_BYTES) && bytes.len().is_multiple_of(SECTOR_BYTES)
 }
 
 #[cfg(test)]

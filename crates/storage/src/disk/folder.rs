@@ -9,12 +9,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::buffer::{BLOCK_BYTES, Buffer, is_aligned};
+use super::buffer::{Buffer, SECTOR_BYTES, WRITE_BYTES, is_aligned};
 use super::{Disk, File, Overlay, WriteMode};
 use crate::Error;
-
-/// The most that one direct write carries, which bounds the aligned copy of it.
-const DIRECT_WRITE_BYTES: usize = 4 << 20;
 
 const NOT_OURS: [io::ErrorKind; 3] = [
     io::ErrorKind::PermissionDenied,
@@ -154,13 +151,13 @@ impl File for RealFile {
     }
 
     fn alignment_bytes(&self) -> usize {
-        if self.direct.is_some() { BLOCK_BYTES } else { 1 }
+        if self.direct.is_some() { SECTOR_BYTES } else { 1 }
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         match &self.direct {
             Some(direct) if is_aligned(bytes) => (&*direct).write_all(bytes),
-            Some(direct) => bytes.chunks(DIRECT_WRITE_BYTES).try_for_each(|part| {
+            Some(direct) => bytes.chunks(WRITE_BYTES).try_for_each(|part| {
                 let mut aligned = Buffer::with_capacity(part.len());
                 aligned.extend_from_slice(part);
                 (&*direct).write_all(&aligned)
@@ -175,7 +172,7 @@ impl File for RealFile {
 
     fn discard(&self, range: Range<u64>) -> io::Result<()> {
         // Part of a block would only be overwritten with zeros, which frees nothing.
-        let block = BLOCK_BYTES as u64;
+        let block = SECTOR_BYTES as u64;
         let whole_blocks = range.start.next_multiple_of(block)..range.end / block * block;
         if whole_blocks.is_empty() {
             Ok(())

@@ -17,6 +17,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use buffer::{Buffer, is_aligned};
+pub(crate) use buffer::{SECTOR_BYTES, WRITE_BYTES};
 pub use folder::{Folder, create_folder};
 pub use objects::{Caching, Listed, Objects, Pieces};
 pub use overlay::Overlay;

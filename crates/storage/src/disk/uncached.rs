@@ -3,19 +3,19 @@
 use std::os::unix::fs::FileExt;
 use std::{fs, io};
 
-use super::buffer::{BLOCK_BYTES, Buffer, is_aligned};
+use super::buffer::{Buffer, SECTOR_BYTES, is_aligned};
 
 /// Fills `buffer` from `offset`, past the page cache, or fails with [`io::ErrorKind::UnexpectedEof`].
 pub fn read_uncached(file: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
     let Some(direct) = platform::open_direct_or_drop_pages(file)? else {
         return file.read_exact_at(buffer, offset);
     };
-    let skipped = (offset % BLOCK_BYTES as u64) as usize;
+    let skipped = (offset % SECTOR_BYTES as u64) as usize;
     if skipped == 0 && is_aligned(buffer) {
         return read_blocks(&direct, offset, buffer, buffer.len());
     }
     let wanted = skipped + buffer.len();
-    let mut aligned = Buffer::unfilled(wanted.next_multiple_of(BLOCK_BYTES));
+    let mut aligned = Buffer::unfilled(wanted.next_multiple_of(SECTOR_BYTES));
     read_blocks(&direct, offset - skipped as u64, &mut aligned, wanted)?;
     buffer.copy_from_slice(&aligned[skipped..wanted]);
     Ok(())
@@ -27,7 +27,7 @@ fn read_blocks(direct: &fs::File, offset: u64, blocks: &mut [u8], wanted: usize)
     while filled < wanted {
         let count = direct.read_at(&mut blocks[filled..], offset + filled as u64)?;
         filled += count;
-        if filled < wanted && (count == 0 || !count.is_multiple_of(BLOCK_BYTES)) {
+        if filled < wanted && (count == 0 || !count.is_multiple_of(SECTOR_BYTES)) {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
     Block, CertifiedResults, Commit, CommitCertificate, Epoch, Height, Verified, codec,
 };
@@ -42,20 +42,7 @@ impl Store {
         first: Height,
         budget_bytes: usize,
     ) -> Result<Vec<Arc<Block>>, Error> {
-        let (mut blocks, mut size_bytes) = (Vec::new(), 0);
-        for height in (first.0..=self.root_height().0).map(Height) {
-            let block = match self.block(height) {
-                Ok(Some(block)) => block,
-                Err(error) if blocks.is_empty() => return Err(error),
-                Ok(None) | Err(_) => break,
-            };
-            size_bytes += codec::encoded_size(&block);
-            if size_bytes > budget_bytes && !blocks.is_empty() {
-                break;
-            }
-            blocks.push(block);
-        }
-        Ok(blocks)
+        page_of((first.0..=self.root_height().0).map(|it| self.block(Height(it))), budget_bytes)
     }
 
     /// The committed block at `height`.
@@ -164,6 +151,26 @@ impl Store {
         let key = self.log.last_key(Key::numbered(kind, 0)..=last)?;
         Ok(key.map(|key| Height(key.number())))
     }
+}
+
+/// As many items as fit in `budget_bytes`, but at least one, up to the first that cannot be had. That is
+/// an error only for the very first.
+pub fn page_of<T: BorshSerialize>(
+    reads: impl Iterator<Item = Result<Option<T>, Error>>,
+    budget_bytes: usize,
+) -> Result<Vec<T>, Error> {
+    let (mut page, mut size_bytes) = (Vec::new(), 0);
+    for read in reads {
+        let Some(item) = (if page.is_empty() { read? } else { read.unwrap_or(None) }) else {
+            break;
+        };
+        size_bytes += codec::encoded_size(&item);
+        if size_bytes > budget_bytes && !page.is_empty() {
+            break;
+        }
+        page.push(item);
+    }
+    Ok(page)
 }
 
 /// Treats what is damaged as absent.

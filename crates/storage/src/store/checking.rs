@@ -1,7 +1,9 @@
 //! What repair needs of the store: which records are sound, and a place for its own notes.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BatchDigest, Height};
+use tidewater_protocol::{BatchDigest, Block, Height};
 
 use super::chain::intact;
 use super::{Store, batches};
@@ -19,6 +21,20 @@ impl Store {
     /// The same for a batch.
     pub fn holds_batch(&self, digest: BatchDigest) -> bool {
         self.log.holds(batches::key(digest))
+    }
+
+    /// Whether the block can be read, and all of its batches were stored.
+    pub fn holds_whole_block(&self, height: Height) -> Result<bool, Error> {
+        let has_all =
+            |block: Arc<Block>| batches::keys_in(&block).all(|it| self.log.locate(it).is_some());
+        Ok(self.block(height)?.is_some_and(has_all))
+    }
+
+    /// The block, if it can be read and no read has found any of its batches damaged.
+    pub fn sound_block(&self, height: Height) -> Option<Arc<Block>> {
+        self.block(height)
+            .ok()?
+            .filter(|block| batches::keys_in(block).all(|it| self.log.holds(it)))
     }
 
     /// Rises with each record that is found damaged.

@@ -19,6 +19,7 @@ use tidewater_protocol::{CertifiedHandover, CertifiedSeal, codec};
 
 pub use self::batches::Uncommitted;
 use self::cache::BatchCache;
+pub use self::chain::page_of;
 pub use self::trimming::TrimPoint;
 use crate::log::Log;
 use crate::record::{Key, Record};

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use borsh::BorshDeserialize;
 use tidewater_lab_disk::{Image, MemoryDisk};
 use tidewater_protocol::{Position, ValidatorIndex};
-use tidewater_replica::{Error, ProvenTransfer};
+use tidewater_replica::{Error, ProvenTransfer, Reader};
 use tidewater_storage::Disk;
 use tidewater_testkit::START;
 
@@ -22,7 +22,11 @@ static SOUND: LazyLock<(Image, Vec<ProvenTransfer>)> = LazyLock::new(|| {
     let cluster = Cluster::run(&mut |_, _| None);
     let member = &cluster.members[OWNER.as_usize()];
     member.store.sync().expect("the disk is sound");
-    let log = member.replica.reader.log(Position(0), usize::MAX).expect("the log is whole");
+    let log = member
+        .replica
+        .reader
+        .log(Position(0), usize::MAX, Reader::proven)
+        .expect("the log is whole");
     assert_eq!(log.len() as u64, LOG_LENGTH.0);
     (member.disk.image(), log)
 });

@@ -124,7 +124,12 @@ fn ask_about(
     record: &mut Record,
 ) {
     let opening = || {
-        let latest = reader.statement(wallet, currency, None, 1).ok()?.entries.pop()?.receipt;
+        let latest = reader
+            .statement((wallet, currency), None, 1, |_| true, Reader::proven)
+            .ok()?
+            .entries
+            .pop()?
+            .receipt;
         let height = Height(latest.results.statement.height.0 - 1);
         reader.balance_before(wallet, currency, height, latest.entry().position).ok()
     };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidewater_checker::{Log, Lookup, Promise, RECOVERY_LIMIT, judge};
 use tidewater_protocol::Position;
+use tidewater_replica::Reader;
 
 use super::{Load, STEP, World};
 use crate::event::HostId;
@@ -70,7 +71,8 @@ impl World<'_> {
     fn is_ready_to_be_read(&self, acked_length: u64, load: &Load) -> bool {
         let Some(last) = acked_length.checked_sub(1).map(Position) else { return true };
         let members = self.honest_hosts().filter(|host| self.is_member(host.id));
-        let mut pages = members.filter_map(|host| host.awake()?.reader.log(last, 1).ok());
+        let mut pages =
+            members.filter_map(|host| host.awake()?.reader.log(last, 1, Reader::proven).ok());
         self.around.watch.log_length() >= acked_length
             && (!load.stability.majority.is_empty() || pages.any(|page| !page.is_empty()))
     }

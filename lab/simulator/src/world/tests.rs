@@ -1,6 +1,7 @@
 //! Wrongs that show only at the very end of a run, and only for a moment.
 
 use tidewater_protocol::{AddedParameter, Position, ValidatorIndex};
+use tidewater_replica::Reader;
 use tidewater_validator::ClientId;
 
 use super::*;
@@ -25,7 +26,7 @@ fn loaded(scenario: &Scenario) -> (World<'_>, Load) {
 }
 
 fn first_entry(world: &World<'_>) -> tidewater_replica::ProvenTransfer {
-    world.hosts[0].awake().unwrap().reader.log(Position(0), 1).unwrap().remove(0)
+    world.hosts[0].awake().unwrap().reader.log(Position(0), 1, Reader::proven).unwrap().remove(0)
 }
 
 #[test]
