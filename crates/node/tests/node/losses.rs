@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewater_client::Lookup;
+use tidewater_client::{Lookup, Validator};
 use tidewater_node::{
     Hooks, Node, NodeError, SignerConfig, accept_loss, accept_loss_and_drop_incomplete,
     accept_loss_without,
@@ -16,6 +16,7 @@ use tidewater_ordering::Message::Pong;
 use tidewater_protocol::{Now, Transfer, Uptime};
 use tidewater_storage::Error::Forked;
 use tidewater_validator::{Action, CatchUpMessage, Input, Machine, Message, Status};
+use tokio::time::timeout;
 
 use crate::harness::{Testnet, wait_until};
 use crate::signers::move_signer_out;
@@ -571,6 +572,15 @@ fn undone_archive_gives_no_void_receipt(lost_restarts: usize) {
         for _ in 0..3 {
             assert!(!has_receipt(&testnet, 0, &void), "a void receipt, {new_blocks} blocks on");
         }
+        // The others go on, whatever it has shown them.
+        let transfer = testnet.transfer();
+        let submit = async |it: &Validator| {
+            timeout(Duration::from_secs(30), it.submit(std::slice::from_ref(&transfer)))
+                .await
+                .is_ok()
+        };
+        assert!(testnet.ask(1, submit), "they stand still, {new_blocks} blocks on");
+        wait_until("all have it", || OTHERS.iter().all(|&it| has_receipt(&testnet, it, &transfer)));
     }
 }
 

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, BlockRef, Commit, CommitCertificate, Height, Recipients, SignerSet, Uptime,
-    ValidatorIndex, Verified,
+    Block, BlockRef, Commit, CommitCertificate, Height, QuorumCertificate, Recipients, SignerSet,
+    Uptime, ValidatorIndex, Verified,
 };
 
 use self::chain::KEPT_BLOCKS;
@@ -20,7 +20,7 @@ use self::fetcher::BlockFetcher;
 use crate::outbox::Outbox;
 use crate::timing::MAX_UNCERTIFIED;
 use crate::view::View;
-use crate::{Action, Fetch, Restored};
+use crate::{Action, Fetch, Restored, SyncInfo};
 
 /// How long ordering tries to fill a gap by itself, and then how often it asks catch-up to do so.
 const BEHIND_INTERVAL: Duration = Duration::from_millis(250);
@@ -74,6 +74,21 @@ impl BlockStore {
     /// There will be a new fence.
     pub fn await_rejoining(&mut self) {
         self.rejoined_at = None;
+    }
+
+    /// S11: whether these certificates may be of a branch that a loss has undone. Once taken, they would
+    /// outrank the true branch for good. A true block that outranks the last commit is dated after it, and only
+    /// a QC shows a date.
+    pub fn may_be_undone(&self, shown: &SyncInfo, view: &View) -> bool {
+        let ours = view.sync_info();
+        let is_dated_before = |qc: &QuorumCertificate| {
+            qc.statement.block.rank() > self.chain.committed().rank()
+                && qc.statement.timestamp <= self.chain.time()
+        };
+        self.may_meet_undone
+            && !view.safety.has_blank_mark()
+            && (shown.certified.as_ref().is_some_and(is_dated_before)
+                || shown.uncertified_final().is_some_and(|it| it > ours.highest_rank()))
     }
 
     /// Whether this validator is too far behind to judge a leader, or to be one.

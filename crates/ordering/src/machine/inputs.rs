@@ -147,6 +147,15 @@ impl Ordering {
     fn dispatch(&mut self, from: ValidatorIndex, message: Message) {
         let (view, out) = (&self.view, &mut self.out);
         match message {
+            Message::Proposal(Proposal { ref sync_info, .. })
+            | Message::Timeout { ref sync_info, .. }
+            | Message::SyncInfo(ref sync_info)
+            | Message::Pong(Pong { ref sync_info, .. })
+                if self.blocks.may_be_undone(sync_info, view) =>
+            {
+                return;
+            }
+
             // These are most of the traffic, and seldom make another step possible.
             Message::Vote(vote) => return self.on_vote(vote),
             Message::CommitVote(vote) => return self.votes.on_commit_vote(vote, view, out),
