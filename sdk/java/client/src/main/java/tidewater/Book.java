@@ -8,7 +8,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -111,12 +114,24 @@ public final class Book {
     return copy.isOpen();
   }
 
-  /** What {@code keep} takes of each debit from before the book, proven complete. It reads them all. */
+  /**
+   * What {@code keep} takes of each debit from before the book, proven complete. It reads them all, and
+   * throws UnavailableException if they lack one by which {@link #search} would answer.
+   */
   public <T> List<T> earlierDebits(Function<LogRecord, Optional<T>> keep) throws InterruptedException {
     copy.search(List.of());
+    Set<UUID> unseen = copy.earlierKeys();
+    Function<LogRecord, Optional<Map.Entry<UUID, Optional<T>>>> withKey =
+        it -> Optional.of(Map.entry(BookEntry.keyOf(it.transfer().order().reference()), keep.apply(it)));
     var kept = new ArrayList<T>();
     for (BookEntry opening : copy.opening()) {
-      kept.addAll(new EarlierDebits<>(client, wallet, opening, keep).read(Optional.empty(), Instant.EPOCH).kept());
+      for (var debit : new EarlierDebits<>(client, wallet, opening, withKey).read(Optional.empty(), Instant.EPOCH).kept()) {
+        unseen.remove(debit.getKey());
+        debit.getValue().ifPresent(kept::add);
+      }
+    }
+    if (!unseen.isEmpty()) {
+      throw new UnavailableException("two readings of the debits differ; if that lasts, delete books/*.java-debits");
     }
     return kept;
   }

@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
@@ -118,6 +120,12 @@ final class BookCopy {
 
   synchronized List<BookEntry> opening() {
     return List.copyOf(entries.opening);
+  }
+
+  synchronized Set<UUID> earlierKeys() {
+    var keys = new HashSet<UUID>();
+    earlier.accounts().values().forEach(it -> keys.addAll(it.words().keySet()));
+    return keys;
   }
 
   /** Differs as soon as the debits from before the book do. */

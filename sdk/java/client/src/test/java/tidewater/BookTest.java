@@ -125,6 +125,46 @@ class BookTest extends NetworkTest {
     }
   }
 
+  /** As a validator might that lags, or has yet to index a block. */
+  @Test
+  void noEarlierDebitIsLeftOutUnnoticed() throws Exception {
+    useAWalletWithoutABook();
+    List<TransferId> ids = List.of(payPlainly("FIRST").id(), payPlainly("SECOND").id(), payPlainly("LAST").id());
+    pay(outbox("one"), "OPENS", 1);
+    for (int omitted = 0; omitted <= ids.size(); omitted++) {
+      int place = omitted;
+      BiConsumer<String, ObjectNode> lie =
+          (path, said) -> recordsIn(said).filter(it -> path.contains("debits=true")).ifPresent(it -> leaveOut(it, place));
+      try (var liar = new Liar(network.genesis.endpoints().get(0), lie)) {
+        while (liar.lies.get() == 0) {
+          Book book = new Outbox(network.client(liar.url()), folder.resolve("one")).book(alice.address());
+          var read = book.earlierDebits(it -> Optional.of(it.transfer().id()));
+          assertEquals(List.of(ids.get(2), ids.get(1), ids.get(0)), read);
+        }
+      }
+    }
+  }
+
+  private static void leaveOut(ArrayNode records, int place) {
+    if (records.remove(place) == null) {
+      records.removeAll();
+    }
+  }
+
+  /** The gateway would answer for that key, and know nothing of its twins. */
+  @Test
+  void earlierDebitsThatLackAKeyOfTheCopyAreNotGiven() throws Exception {
+    useAWalletWithoutABook();
+    payPlainly("EARLIER");
+    pay(outbox("one"), "OPENS", 1);
+    Path file = folder.resolve("one/books/" + network.genesis.network() + "-" + alice.address() + ".java-debits");
+    Bytes owner = BookEntry.firstHead(network.genesis.network(), alice.address());
+    EarlierKeys keys = EarlierKeys.load(file, owner);
+    keys.accounts().get("USD").words().put(BookEntry.keyOf(Reference.of("UNREAD")), 0L);
+    keys.save(file, owner);
+    assertThrows(UnavailableException.class, () -> outbox("one").book(alice.address()).earlierDebits(Optional::of));
+  }
+
   private static void rewriteEntries(ObjectNode page, UnaryOperator<String> change) {
     if (page.has("head_before")) {
       page.put("entries", change.apply(page.get("entries").asText()));

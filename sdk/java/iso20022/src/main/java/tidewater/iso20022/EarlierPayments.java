@@ -36,7 +36,7 @@ final class EarlierPayments {
     copies.forEach(it -> wanted.addAll(shelvesOfTwins(it)));
   }
 
-  /** Call it only under a {@link Notices notice}, since the books are open by then. */
+  /** Throws CancellationException until a {@link Notices notice} has opened the books, since an older gateway can pay until then. */
   Optional<String> objectionTo(Copy copy, boolean isToBeRejected) throws InterruptedException {
     Map<Shelf, List<Precedent>> all = shelves();
     for (Shelf shelf : all.isEmpty() ? List.<Shelf>of() : shelvesOfTwins(copy)) {
@@ -107,6 +107,9 @@ final class EarlierPayments {
   private Map<Shelf, List<Precedent>> read() throws IOException, InterruptedException {
     var found = new HashMap<Shelf, List<Precedent>>();
     for (Address wallet : books.searched()) {
+      if (books.claimed().contains(wallet) && !Reading.patientlyGet(bank.outbox().book(wallet)::isOpen)) {
+        throw new CancellationException("the book of " + wallet + " is not open; give it again");
+      }
       var list = new EarlierList(bank, wallet);
       for (Entry entry : Reading.patientlyGet(() -> list.read(it -> shelvesOf(it).findAny().isPresent()))) {
         shelvesOf(entry).forEach(shelf -> found.computeIfAbsent(shelf, it -> new ArrayList<>()).add(entry.precedent()));
