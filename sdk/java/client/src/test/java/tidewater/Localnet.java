@@ -17,7 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Four real validators, from the binary that {@code cargo build} made. */
 public final class Localnet implements AutoCloseable {
   public static final Path ROOT = Path.of(System.getProperty("tidewater.root")).normalize();
-  private static final String BINARY = ROOT.resolve("target/debug/tidewater").toString();
+  public static final String BINARY = ROOT.resolve("target/debug/tidewater").toString();
 
   public final Genesis genesis;
   private final Path folder;
@@ -79,7 +79,7 @@ public final class Localnet implements AutoCloseable {
   }
 
   /** Keeps other tests off 16 TCP ports by holding the first for UDP, as the Rust tests do. */
-  private static DatagramSocket claimPorts() throws IOException {
+  public static DatagramSocket claimPorts() throws IOException {
     while (true) {
       // Below the ports that any usual system gives to outgoing connections.
       int port = 10_000 + 16 * ThreadLocalRandom.current().nextInt(375);

@@ -26,7 +26,7 @@ public abstract class NetworkTest {
   }
 
   @AfterEach
-  void stop() {
+  protected void stop() {
     network.close();
   }
 

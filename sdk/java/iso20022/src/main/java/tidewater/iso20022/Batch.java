@@ -26,8 +26,9 @@ import tidewater.UnavailableException;
  * receipt, so a far network needs no more of them than a near one.
  *
  * @param atOnce how many may be under way. With 1, each ends before the next begins.
+ * @param asksFirms whether a start waits for other firms' answers
  */
-record Batch(int atOnce) {
+record Batch(int atOnce, boolean asksFirms) {
   /** Room for a second in the client's queue and one for the receipt, at 4,000 a second. */
   static final int DEFAULT_AT_ONCE = 8192;
 
@@ -37,6 +38,12 @@ record Batch(int atOnce) {
   private static final int STARTERS = 6;
   /** These also ask about repeats and try again after a race, within a credential's 256 open calls. */
   private static final int WAITERS = 64;
+  /** Each of these starts one at a time. At 0.2 s for a quote and the signatures, that is 600 a second. */
+  private static final int ASKERS = 128;
+
+  Batch(int atOnce) {
+    this(atOnce, false);
+  }
 
   interface Starter<T> {
     Settlement start(T item, Outbox.Group group)
@@ -108,12 +115,12 @@ record Batch(int atOnce) {
 
   private <T> List<Status> settle(Outbox outbox, List<T> items, Starter<T> starter)
       throws InterruptedException {
-    ExecutorService starters = Executors.newFixedThreadPool(STARTERS);
+    ExecutorService starters = Executors.newFixedThreadPool(asksFirms ? ASKERS : STARTERS);
     ExecutorService waiters = Executors.newFixedThreadPool(WAITERS);
     var room = new Semaphore(atOnce);
     var breaker = new Breaker();
     var endings = new ArrayList<Future<Status>>();
-    int size = Math.min(atOnce, GROUP_SIZE);
+    int size = asksFirms ? 1 : Math.min(atOnce, GROUP_SIZE);
     try {
       for (int from = 0; from < items.size(); from += size) {
         List<T> group = items.subList(from, Math.min(from + size, items.size()));

@@ -39,7 +39,7 @@ final class Credits {
     if (!Memo.showsASalt(order)) {
       return Stream.of(reference);
     }
-    return Ids.in(order.memo())
+    return Ids.in(Memo.in(order))
         .map(it -> Stream.of(reference, "TxId " + it.transaction(), "EndToEndId " + it.endToEnd()))
         .orElseGet(() -> Stream.of(reference, Part.matches(reference, Instruction.UETR) ? ANY_WITH_UETR : ANY_WITHOUT));
   }
@@ -154,7 +154,7 @@ final class Credits {
 
   private boolean agrees(Return it, Order order) throws InterruptedException {
     Money received = Money.of(bank.client(), last(order).amount());
-    var endToEnd = Ids.in(order.memo()).filter(Ids::hasEndToEnd).map(Ids::endToEnd);
+    var endToEnd = Ids.in(Memo.in(order)).filter(Ids::hasEndToEnd).map(Ids::endToEnd);
     return received.currency().equals(it.amount().currency())
         && List.of(received, Money.of(bank.client(), first(order).amount())).containsAll(it.originalAmounts())
         && (it.isExact() || !it.ids().hasEndToEnd() || endToEnd.stream().allMatch(it.ids().endToEnd()::equals));

@@ -78,7 +78,7 @@ public final class Gateway {
       Batch batch = orComplain(unusable, setup::batch);
       Bank bank;
       try {
-        bank = orComplain(unusable, () -> setup.bank(err));
+        bank = orComplain(unusable, () -> (isStatement ? setup.alone() : setup).bank(err));
       } catch (CancellationException | TidewaterException passing) {
         if (!isStatement) {
           Message given = Batch.resultOf(message);

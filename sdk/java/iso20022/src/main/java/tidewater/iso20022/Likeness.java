@@ -17,8 +17,8 @@ record Likeness(Bank bank) {
   boolean isOf(Copy copy, Order order) {
     Memo memos = bank.memos();
     boolean hasItsPayee = !order.action().legs().isEmpty() && walletsOf(copy).equals(List.of(payeeOf(order)));
-    return memos.agreesButForTheBank(copy, copy.reference(), order.memo()) && (hasItsPayee || namesItsBank(copy, order.memo()))
-        || copy.instruction().filter(it -> memos.isOf(it, order.memo())).isPresent();
+    return memos.agreesButForTheBank(copy, copy.reference(), Memo.in(order)) && (hasItsPayee || namesItsBank(copy, Memo.in(order)))
+        || copy.instruction().filter(it -> memos.isOf(it, Memo.in(order))).isPresent();
   }
 
   /** For the memo of a rejection under its UETR. With other names or text it is just as rejected. */
@@ -43,13 +43,13 @@ record Likeness(Bank bank) {
     List<Address> wallets = walletsOf(copy);
     if (wallets.isEmpty() ? hasAnotherBic(copy, payeeOf(paid)) : !wallets.contains(payeeOf(paid))) {
       return Optional.empty();
-    } else if (bank.memos().agreesButForTheBank(copy, copy.reference(), paid.memo())) {
+    } else if (bank.memos().agreesButForTheBank(copy, copy.reference(), Memo.in(paid))) {
       return Optional.of("this UETR was paid to a bank of another name; list CdtrAgt in the settings");
-    } else if (bank.memos().agreesButForALostId(copy, paid.memo())) {
+    } else if (bank.memos().agreesButForALostId(copy, Memo.in(paid))) {
       return Optional.of("this UETR was paid with or without an EndToEndId or a date; give it as then, or with a new UETR");
     }
     return Optional.of("this UETR was paid with other names or text; spell them as then, or give it a new UETR")
-        .filter(it -> bank.memos().agreesButForNames(copy, copy.reference(), paid.memo()));
+        .filter(it -> bank.memos().agreesButForNames(copy, copy.reference(), Memo.in(paid)));
   }
 
   /** By any name that the transaction or the settings give it. */

@@ -34,6 +34,9 @@ final class Memo {
   /** The sizes of memos with 0, 8, 10 and 13 short hashes, and of one that ends with its {@link Ids}. */
   private static final List<Integer> SIZES = List.of(32, 64, 72, 84, FULL_BYTES);
 
+  /** With the hash of its {@link Details}, this follows the memo of a payment that other firms have been shown. */
+  static final String DETAILS = " details:";
+
   private static final int CURRENCY_PLACE = 1;
   private static final int BIC_PLACE = 2;
   private static final int DEBTOR_ACCOUNT_PLACE = 5;
@@ -50,6 +53,13 @@ final class Memo {
   Memo(String salt) {
     Part.check(!salt.isEmpty(), "the setting salt is empty");
     macs = ThreadLocal.withInitial(() -> mac(salt));
+  }
+
+  /** An order's memo, without the hash of its details. */
+  static Bytes in(Order order) {
+    Bytes memo = order.memo();
+    boolean hasDetails = memo.size() == FULL_BYTES + DETAILS.length() + 2 * HASH_BYTES && holds(memo, FULL_BYTES, DETAILS.getBytes(UTF_8));
+    return hasDetails ? Bytes.of(Arrays.copyOf(memo.toArray(), FULL_BYTES)) : memo;
   }
 
   /** For a sound transaction. */
@@ -109,6 +119,11 @@ final class Memo {
     };
   }
 
+  /** The firms in that payment learn it, so it shows nothing of the bank's salt or of another payment's. */
+  Bytes saltOfDetails(String reference) {
+    return Bytes.of(hash("details", List.of(reference)));
+  }
+
   /** Differs for another salt, and does not show the salt. */
   Bytes fingerprint() {
     return Bytes.of(hash("salt", List.of()));
@@ -120,7 +135,7 @@ final class Memo {
 
   /** Whether the order looks like a gateway's, with a short hash of the currency that it pays. */
   static boolean showsASalt(Order order) {
-    int size = order.memo().size();
+    int size = in(order).size();
     return order.action() instanceof Action.Pay
         && Part.matches(order.reference().toString(), Instruction.REFERENCE)
         && size > HASH_BYTES
@@ -129,7 +144,7 @@ final class Memo {
 
   /** For an order that {@link #showsASalt}: whether it is this one. The currency is term 1. */
   boolean hasMade(Order order) {
-    return hasMade(order.reference().toString(), order.action().legs().get(0).amount().currency(), order.memo());
+    return hasMade(order.reference().toString(), order.action().legs().get(0).amount().currency(), in(order));
   }
 
   private boolean hasMade(String reference, String currency, Bytes memo) {

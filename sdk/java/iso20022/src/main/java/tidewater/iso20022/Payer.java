@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
 import tidewater.Action;
 import tidewater.Address;
 import tidewater.Amount;
@@ -31,16 +32,16 @@ final class Payer {
   private final Client client;
   private final Wallet wallet;
   private final List<Wallet> claimants;
-  private final Optional<Provider> provider;
+  private final Optional<Firms> firms;
   private final PrintStream log;
   /** Who signs for each route. To ask takes several round trips, so one answer serves a message. */
   private final Map<List<Leg>, Future<Order>> drafts = new ConcurrentHashMap<>();
 
-  Payer(Client client, Wallet wallet, Optional<Wallet> groupWallet, Optional<Provider> provider, PrintStream log) {
+  Payer(Client client, Wallet wallet, Optional<Wallet> groupWallet, Optional<Firms> firms, PrintStream log) {
     this.client = client;
     this.wallet = wallet;
     this.claimants = groupWallet.filter(it -> !it.address().equals(address())).map(it -> List.of(wallet, it)).orElse(List.of(wallet));
-    this.provider = provider;
+    this.firms = firms;
     this.log = log;
     client.payAs(address());
   }
@@ -59,22 +60,28 @@ final class Payer {
       throws InterruptedException {
     Amount amount = client.currency(paid.currency()).amount(paid.value());
     boolean isExchange = !paid.currency().equals(wanted);
-    Part.check(!isExchange || provider.isPresent(), "no provider exchanges these currencies");
-    Amount bought = isExchange ? provider.get().quote(amount, wanted) : amount;
+    Part.check(!isExchange || firms.isPresent(), "no provider exchanges these currencies");
+    Firms.Quote quote = isExchange ? firms.get().quoteFor(amount, wanted) : null;
+    Amount bought = isExchange ? quote.amount() : amount;
     Part.check(bought.minorUnits().signum() > 0, "the amount is too small");
     conditions.checkExchange(paid.value(), client.currency(wanted).decimal(bought.minorUnits()));
     if (!isExchange) {
       return List.of(new Leg(address(), payee, amount));
     }
-    Address middle = provider.get().address();
+    Address middle = quote.provider();
     return List.of(new Leg(address(), middle, amount), new Leg(middle, payee, bought));
+  }
+
+  /** Whether this payee is shown each payment with its details, and may refuse it. */
+  boolean asks(Address payee) {
+    return firms.filter(it -> it.asks(payee)).isPresent();
   }
 
   /** It lasts for as long as a quote, and not beyond {@code latest}. */
   Order order(List<Leg> legs, Reference reference, Bytes memo, Instant latest)
       throws InterruptedException {
     Order draft = draft(legs);
-    Duration usual = provider.map(Provider::quoteLife).orElse(client.maxDeadlineAhead().dividedBy(2));
+    Duration usual = firms.flatMap(Firms::orderLife).orElse(client.maxDeadlineAhead().dividedBy(2));
     Instant deadline = Collections.min(List.of(client.deadlineIn(usual), latest));
     return new Order(draft.network(), reference, deadline, memo, draft.signers(), new Action.Pay(legs));
   }
@@ -91,18 +98,23 @@ final class Payer {
   }
 
   /** Throws CancellationException if the order could take effect after {@code latest}. */
-  Transfer sign(Transfer unsigned, Instant latest) {
+  Transfer sign(Transfer unsigned, Optional<Details> details, Instant latest) {
     // The outbox dates an order anew when an earlier one has gone stale.
     if (unsigned.order().deadline().isAfter(latest)) {
       throw new CancellationException("its time is running out");
     }
-    Transfer ours = signAlone(unsigned);
-    log.println(unsigned.order().reference() + " signed by the bank");
-    if (unsigned.order().action().legs().size() == 1) {
-      return ours;
+    UnaryOperator<Transfer> own =
+        it -> {
+          Transfer signed = signAlone(it);
+          log.println(it.order().reference() + " signed by the bank");
+          return signed;
+        };
+    boolean isExchange = unsigned.order().action().legs().size() > 1;
+    if (!isExchange && !asks(Credits.last(unsigned.order()).to())) {
+      return own.apply(unsigned);
     }
-    Transfer complete = Transfer.parse(provider.orElseThrow().cosign(ours.toString()));
-    log.println(unsigned.order().reference() + " signed by the provider");
+    Transfer complete = firms.orElseThrow().sign(unsigned, details, own);
+    log.println(unsigned.order().reference() + " signed by the " + (isExchange ? "provider" : "payee"));
     return complete;
   }
 
@@ -126,19 +138,24 @@ final class Payer {
 
   /**
    * A draft lists the first keys of a policy, and a payee that requires consent. The gateway has one key
-   * of each debited wallet, and no other. Whether those are enough is for the ledger to say.
+   * of each debited wallet, or else asks the firm for those that its directory lists. Whether those are
+   * enough is for the ledger to say.
    */
   private Order withOwnKeys(Order draft) throws InterruptedException {
     var signers = new LinkedHashSet<Order.Party>();
     for (Leg leg : draft.action().legs()) {
-      Order.Party own = (leg.from().equals(address()) ? wallet : provider.orElseThrow().wallet()).party();
-      if (!draft.signers().contains(own)
-          && client.settings(own.wallet(), leg.amount().currency()).policy().stream()
-              .noneMatch(it -> it.keys().contains(own.key()))) {
-        throw new CancellationException("check the settings' keys and pass: no present key of " + own.wallet());
+      Address from = leg.from();
+      for (Order.Party own : from.equals(address()) ? List.of(wallet.party()) : firms.orElseThrow().signersOf(from)) {
+        if (!asks(from)
+            && !draft.signers().contains(own)
+            && client.settings(from, leg.amount().currency()).policy().stream().noneMatch(it -> it.keys().contains(own.key()))) {
+          throw new CancellationException("check the settings' keys and pass: no present key of " + from);
+        }
+        signers.add(own);
       }
-      signers.add(own);
     }
+    Address payee = Credits.last(draft).to();
+    signers.addAll(asks(payee) ? firms.orElseThrow().signersOf(payee) : List.of());
     return new Order(
         draft.network(), draft.reference(), draft.deadline(), draft.memo(), List.copyOf(signers), draft.action());
   }

@@ -1,6 +1,7 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -184,6 +185,8 @@ final class Payments implements Batch.Starter<Payments.Item> {
       return wasRejected ? Plan.toReject(Refusal.REJECTED_BEFORE) : new Plan(legs, null, null);
     } catch (IllegalArgumentException error) {
       return Plan.toReject(new Refusal(Status.NARRATIVE, error.getMessage()));
+    } catch (Firms.Declined noQuote) {
+      return Plan.toReject(noQuote.refusal.orElseThrow(() -> noQuote));
     }
   }
 
@@ -195,8 +198,12 @@ final class Payments implements Batch.Starter<Payments.Item> {
     if (marks.showARejectedTwinOf(copy)) {
       return Settlement.ended(Status.pending(Refusal.MAY_REPEAT));
     }
-    Order order = bank.payer().withClaimants(bank.payer().order(legs, reference, bank.memos().of(copy), item.conditions.latest()));
-    Outbox.Started started = group.add(order, others, it -> bank.payer().sign(checked(it, until), item.conditions.latest()));
+    boolean isShown = bank.payer().asks(legs.get(legs.size() - 1).to());
+    Optional<Details> details = isShown ? Optional.of(Details.of(copy, bank.memos())) : Optional.empty();
+    Bytes memo = bank.memos().of(copy);
+    Instant latest = item.conditions.latest();
+    Order order = bank.payer().withClaimants(bank.payer().order(legs, reference, isShown ? details.get().after(memo) : memo, latest));
+    Outbox.Started started = group.add(order, others, it -> bank.payer().sign(checked(it, until), details, latest));
     return () -> {
       try {
         return statusOf(started.await());
@@ -204,6 +211,10 @@ final class Payments implements Batch.Starter<Payments.Item> {
         // The ledger enters nothing for a currency that the bank has never held. Its other such reasons can be mended.
         Receipt receipt = refused.receipt().filter(it -> it.outcome() == Outcome.NO_ACCOUNT).orElseThrow(() -> refused);
         return alone(own -> reject(copy, copy.reference(), Refusal.of(receipt), until, own)).await();
+      } catch (Firms.Declined declined) {
+        // An order that was signed earlier may still land, so only the note decides.
+        Refusal refusal = declined.refusal.orElseThrow(() -> declined);
+        return alone(own -> reject(copy, copy.reference(), refusal, until, own)).await();
       }
     };
   }
@@ -261,10 +272,10 @@ final class Payments implements Batch.Starter<Payments.Item> {
     if (rejection.isPresent()) {
       if (rejection.get().isOfAnInvalidOne() ? copy.ids().equals(Ids.of(rejection.get().terms())) : likeness.mayBeOf(copy, rejection.get().terms())) {
         // A note keeps only the code of the reason.
-        var again = Optional.ofNullable(planFor(item).refusal).filter(it -> it.reason().equals(rejection.get().reason()));
+        var again = refusalNow(item).filter(it -> it.reason().equals(rejection.get().reason()));
         return Status.rejected(again.orElse(new Refusal(rejection.get().reason(), Refusal.WAS_REJECTED)));
       }
-    } else if (likeness.isOf(copy, order) || !use.isPaid() && likeness.mayBeOf(copy, order.memo())) {
+    } else if (likeness.isOf(copy, order) || !use.isPaid() && likeness.mayBeOf(copy, Memo.in(order))) {
       return statusOf(holder.receipt());
     } else if (use.isPaid()) {
       Optional<String> doubt = likeness.doubt(copy, order);
@@ -275,6 +286,14 @@ final class Payments implements Batch.Starter<Payments.Item> {
       }
     }
     return alone(own -> rejectAside(copy, Refusal.UETR_IN_USE, own)).await();
+  }
+
+  private Optional<Refusal> refusalNow(Item item) throws IOException, InterruptedException {
+    try {
+      return Optional.ofNullable(planFor(item).refusal);
+    } catch (UncheckedIOException | CancellationException noQuote) {
+      return Optional.empty();
+    }
   }
 
   private static Status statusOf(Receipt payment) {

@@ -20,7 +20,7 @@ record Precedent(String reference, Bytes memo, boolean isPaid, Instant time) {
     Order order = record.transfer().order();
     Optional<Rejection> rejection = Rejection.of(order);
     boolean isPaid = rejection.isEmpty() && record.receipt().isApplied();
-    Bytes memo = rejection.map(Rejection::terms).orElse(order.memo());
+    Bytes memo = rejection.map(Rejection::terms).orElse(Memo.in(order));
     return new Precedent(order.reference().toString(), memo, isPaid, record.transfer().id().deadline());
   }
 

@@ -5,11 +5,14 @@ import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import tidewater.Action;
 import tidewater.Address;
 import tidewater.Amount;
 import tidewater.Currency;
 import tidewater.Leg;
+import tidewater.Order.Party;
 import tidewater.Transfer;
 import tidewater.Wallet;
 
@@ -23,15 +26,35 @@ record Provider(
     Currency sells,
     BigDecimal rate,
     Duration quoteLife,
-    InstantSource clock) {
-  static final class Declined extends RuntimeException {
-    Declined() {
-      super("the provider declined to sign");
-    }
-  }
-
+    InstantSource clock)
+    implements Firms {
   Address address() {
     return wallet.address();
+  }
+
+  @Override
+  public Quote quoteFor(Amount offered, String wanted) {
+    return new Quote(address(), quote(offered, wanted));
+  }
+
+  @Override
+  public Optional<Duration> orderLife() {
+    return Optional.of(quoteLife);
+  }
+
+  @Override
+  public List<Party> signersOf(Address named) {
+    return named.equals(address()) ? List.of(wallet.party()) : List.of();
+  }
+
+  @Override
+  public boolean asks(Address payee) {
+    return false;
+  }
+
+  @Override
+  public Transfer sign(Transfer unsigned, Optional<Details> details, UnaryOperator<Transfer> own) {
+    return Transfer.parse(cosign(own.apply(unsigned).toString()));
   }
 
   /** What it gives for {@code offered}. */
@@ -51,7 +74,7 @@ record Provider(
     boolean isFair = transfer.order().action() instanceof Action.Pay pay && isAtMyRate(pay.legs());
     boolean usesItsKeys = transfer.order().claims().stream().anyMatch(it -> it.wallet().equals(address()));
     if (!isInTime || !isLast || !isFair || usesItsKeys) {
-      throw new Declined();
+      throw new Declined("the provider declined to sign", Optional.empty());
     }
     return transfer.signedBy(wallet.signer()).toString();
   }

@@ -126,7 +126,7 @@ record Return(
   /** A return's memo. It has no salt, so that the other bank can read it. */
   record Note(Reference original, String reason, Bytes idHash) {
     private static final Pattern MEMO =
-        Pattern.compile("RTRN ([0-9a-f-]{36}) ([A-Z0-9]{4}) ([0-9a-f]{64})");
+        Pattern.compile("RTRN ([0-9a-f-]{36}) ([A-Z0-9]{4}) ([0-9a-f]{64})( refund:\\S+)?");
 
     static Optional<Note> of(Order order) {
       return Optional.of(MEMO.matcher(order.memo().toText()))

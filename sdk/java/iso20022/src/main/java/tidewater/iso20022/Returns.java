@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tidewater.Action;
 import tidewater.Address;
@@ -40,9 +41,12 @@ import tidewater.Transfer;
  * <p>The returns of a payment are numbered, and each number is a reference, which the ledger lets the
  * bank pay once. A return takes a number only when it has seen the receipts of all the lower ones,
  * and fits into what they have left. So the cap needs nothing on this disk, and holds among any
- * number of gateways.
+ * number of gateways. The connector's refunds claim the same numbers.
  */
 final class Returns {
+  private static final String REFUND = "refund:";
+  private static final Pattern REFUNDED = Pattern.compile("(?<![^ ])" + REFUND + "([0-9a-f]{64}):[A-Z0-9]{4}(?![^ ])");
+
   private final Bank bank;
   private final Client client;
   private final Clocks clocks;
@@ -145,10 +149,10 @@ final class Returns {
         .sha256();
     for (Proof earlier : returned.getOrDefault(name, List.of())) {
       Amount paid = first(earlier.order()).amount();
-      if (earlier.receipt().position() < credit.receipt().position()) {
+      if (earlier.receipt().position() < credit.receipt().position() || namesAnother(earlier.order(), credit)) {
         continue;
       } else if (Return.Note.of(earlier.order()).map(Return.Note::idHash).filter(idHashes::contains).isEmpty()) {
-        left = left.subtract(paid.minorUnits());
+        left = left.subtract(debited(earlier.order(), amount.currency()));
       } else if (paid.equals(amount)) {
         return Settlement.ended(Status.settled(earlier.receipt()));
       } else {
@@ -179,10 +183,28 @@ final class Returns {
       } catch (NoReceiptException.ReferenceInUse taken) {
         Book.Use winner = book.search(next).orElseThrow(() -> taken).await();
         winner.record().ifPresent(record -> ended(record.transfer().order(), record.receipt()));
-        usedUp.add(next);
+        if (usedUp.add(next) && winner.isPaid()) {
+          LogRecord refund = winner.record().orElseThrow();
+          returnsOf(name).add(new Proof(refund));
+        }
         return start(it, credit, amount, conditions).await();
       }
     };
+  }
+
+  private List<Proof> returnsOf(String name) {
+    return returned.computeIfAbsent(name, it -> new CopyOnWriteArrayList<>());
+  }
+
+  /** A bank may have paid twice under one reference. */
+  private static boolean namesAnother(Order refund, Proof credit) {
+    var named = REFUNDED.matcher(refund.memo().toText());
+    return named.find() && !named.group(1).equals(credit.receipt().id().bytes().toString());
+  }
+
+  private BigInteger debited(Order refund, String currency) {
+    var own = refund.action().legs().stream().filter(it -> it.from().equals(bank.payer().address())).map(Leg::amount);
+    return own.filter(it -> it.currency().equals(currency)).map(Amount::minorUnits).reduce(BigInteger.ZERO, BigInteger::add);
   }
 
   /** It passes over a paid one only if that is among the returns which are known. */
@@ -218,8 +240,11 @@ final class Returns {
     check(it.payees().stream().allMatch(bank::mayBe), "it is another bank's return");
     String wanted = first(original).amount().currency();
     List<Leg> legs = bank.payer().legs(first(original).from(), it.amount(), wanted, conditions);
-    Order order = bank.payer().order(legs, reference, it.note(key.toString()).memo(), conditions.latest());
-    UnaryOperator<Transfer> sign = unsigned -> bank.payer().sign(unsigned, conditions.latest());
+    // The payer's connector knows a refund by this word.
+    String word = bank.payer().asks(first(original).from()) ? " " + REFUND + credit.receipt().id().bytes() + ":" + it.reason() : "";
+    Bytes memo = Bytes.fromText(it.note(key.toString()).memo().toText() + word);
+    Order order = bank.payer().order(legs, reference, memo, conditions.latest());
+    UnaryOperator<Transfer> sign = unsigned -> bank.payer().sign(unsigned, Optional.empty(), conditions.latest());
     return Settlement.of(
         () -> {
           Outbox.Group group = bank.outbox().group();
@@ -234,7 +259,7 @@ final class Returns {
     Optional<Return.Note> note = Return.Note.of(order);
     if (paid.isPresent() && note.isPresent() && usedUp.add(order.reference())) {
       String name = name(last(order).to(), note.get().original(), first(order).amount().currency());
-      returned.computeIfAbsent(name, it -> new CopyOnWriteArrayList<>()).add(paid.get());
+      returnsOf(name).add(paid.get());
     }
     return paid.map(it -> Status.settled(receipt))
         .orElseGet(() -> Status.pending("the ledger says " + receipt.outcome() + "; mend that, and give it again"));

@@ -53,7 +53,7 @@ interface Settlement {
         | UncheckedIOException
         | IllegalArgumentException
         | CancellationException
-        | Provider.Declined doubt) {
+        | Firms.Declined doubt) {
       // A provider that declines holds our signature, and can still submit. If a payment expires,
       // the next run makes a new one at the new rate.
       return Status.pending(doubt.getMessage());

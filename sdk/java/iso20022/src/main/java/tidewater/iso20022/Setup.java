@@ -34,6 +34,7 @@ import tidewater.Wallet;
 /** The gateway's settings. One that is missing or cannot be read is an IllegalArgumentException. */
 record Setup(Properties settings, Path base) {
   private static final String BANK_PREFIX = "bank.";
+  private static final String CONNECTOR = "connector.";
   private static final String OTHER_WALLETS = "other_wallets";
   private static final String COUNT = "0*[1-9][0-9]{0,8}";
 
@@ -57,7 +58,8 @@ record Setup(Properties settings, Path base) {
     Path folder = base.resolve(get("outbox"));
     Bytes network = client.genesis().network();
     var bic = Optional.of("bic").filter(settings::containsKey).map(it -> Bic.of(get(it, Agent.NAME, "BANKUS33XXX")));
-    Map<String, Address> banks = banks();
+    Optional<Exchange> exchange = exchange(client, wallet.address());
+    Map<String, Address> banks = banks(exchange.map(Exchange::wallets).orElse(Map.of()));
     var names = Stream.concat(bic.stream(), banks.keySet().stream().filter(it -> banks.get(it).equals(wallet.address())));
     Path wallets = client.epochs().file().orElseThrow().resolveSibling("gateway-wallets-" + network + ".txt");
     return new Bank(
@@ -65,7 +67,7 @@ record Setup(Properties settings, Path base) {
         new Outbox(client, folder),
         folder,
         new RejectionFiles(folder, network),
-        new Payer(client, wallet, groupWallet(), provider(client), log),
+        new Payer(client, wallet, groupWallet(), exchange.isPresent() ? Optional.of(exchange.get()) : provider(client), log),
         bic,
         banks,
         new Memo(get("salt")),
@@ -111,7 +113,7 @@ record Setup(Properties settings, Path base) {
 
   Batch batch() {
     boolean isSet = settings.containsKey("at_once");
-    return new Batch(isSet ? Integer.parseInt(get("at_once", COUNT, "100")) : Batch.DEFAULT_AT_ONCE);
+    return new Batch(isSet ? Integer.parseInt(get("at_once", COUNT, "100")) : Batch.DEFAULT_AT_ONCE, hasAny(CONNECTOR));
   }
 
   private List<Endpoint> ownValidator(Genesis genesis) {
@@ -125,7 +127,23 @@ record Setup(Properties settings, Path base) {
     return List.of(new Endpoint(member, url, get("validator.token"), null));
   }
 
-  private Optional<Provider> provider(Client client) throws IOException, InterruptedException {
+  /** For a statement, which needs no other firm. */
+  Setup alone() {
+    var rest = (Properties) settings.clone();
+    rest.keySet().removeIf(it -> it.toString().matches("(connector|provider)\\..*"));
+    return new Setup(rest, base);
+  }
+
+  private Optional<Exchange> exchange(Client client, Address own) throws InterruptedException {
+    var provider = Optional.of("provider.bic").filter(settings::containsKey).map(it -> Bic.of(get(it, Bic.PATTERN, "FXPRGB22XXX")));
+    if (!hasAny(CONNECTOR) && provider.isEmpty()) {
+      return Optional.empty();
+    }
+    check(!settings.containsKey("provider.key"), "with a connector, name the provider by provider.bic, and leave out provider.key");
+    return Optional.of(new Exchange(client, own, URI.create(get(CONNECTOR + "url")), get(CONNECTOR + "token"), provider));
+  }
+
+  private Optional<Firms> provider(Client client) throws IOException, InterruptedException {
     if (!hasAny("provider.")) {
       return Optional.empty();
     }
@@ -139,8 +157,8 @@ record Setup(Properties settings, Path base) {
             client::now));
   }
 
-  private Map<String, Address> banks() throws IOException {
-    var banks = new HashMap<String, Address>();
+  private Map<String, Address> banks(Map<String, Address> directory) throws IOException {
+    var banks = new HashMap<>(directory);
     for (String name : settings.stringPropertyNames()) {
       if (name.startsWith(BANK_PREFIX)) {
         String value = get(name);

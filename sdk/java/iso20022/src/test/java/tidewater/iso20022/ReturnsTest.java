@@ -32,7 +32,7 @@ class ReturnsTest extends GatewayFixture {
   private static final String TO_BOB = "17.05\nbank.BANKMXMMXXX = localnet/wallets/bob.key";
 
   /** Each part is an id and an amount. */
-  private static String returns(String... parts) throws Exception {
+  static String returns(String... parts) throws Exception {
     String xml = Files.readString(EXAMPLE.resolve("pacs.004.xml"));
     String one = xml.substring(xml.indexOf("<TxInf>"), xml.indexOf("</PmtRtr>"));
     String all =

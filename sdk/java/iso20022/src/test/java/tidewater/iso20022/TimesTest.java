@@ -28,7 +28,7 @@ class TimesTest extends GatewayFixture {
     Order order = payer.order(legs, Reference.of(UETR), Bytes.EMPTY, cutOff);
     assertFalse(order.deadline().isAfter(cutOff));
     Order renewed = order.withDeadline(cutOff.plusSeconds(1));
-    assertThrows(CancellationException.class, () -> payer.sign(renewed.signedBy(), cutOff));
+    assertThrows(CancellationException.class, () -> payer.sign(renewed.signedBy(), Optional.empty(), cutOff));
   }
 
   @Test
