@@ -125,6 +125,15 @@ impl Tidewater for Grpc {
         Ok(Response::new(service.survey(surveyed, query).await?.into()))
     }
 
+    async fn get_pages(
+        &self,
+        request: Request<proto::GetPagesRequest>,
+    ) -> Reply<proto::GetPagesResponse> {
+        let (service, message) = open(request);
+        let (list, query) = message.try_into().map_err(CallError::from)?;
+        Ok(Response::new(service.pages(list, query).await?.into()))
+    }
+
     async fn get_results(
         &self,
         request: Request<proto::GetResultsRequest>,

@@ -57,9 +57,9 @@ pub use submit::orders::{unsigned, with_keys, with_reference};
 pub use submit::pipeline::{Completion, Completions, Counters, Route, Submission, Submitter};
 pub use submit::sent_ids;
 pub use tidewater_rpc::{
-    Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus,
-    Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, SurveyAnswer,
-    SurveyQuery, Surveyed,
+    Answer, BalanceAnswer, BalanceQuery, BlockPage, LogQuery, LogRecord, Lookup, NodeStatus, Pages,
+    PagesQuery, Reason, Refusal, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    SurveyAnswer, SurveyQuery, Surveyed,
 };
 pub use transport::validator::Validator;
 pub use trust::network::{Network, Trust};

@@ -55,9 +55,7 @@ impl OtherBooks {
             };
             if reading.as_ref().is_none_or(is_due) {
                 let began = Instant::now();
-                let ending =
-                    async { Book::catch_up_all(&self.books, &self.survey.read().await?).await };
-                *reading = Some((began, ending.await));
+                *reading = Some((began, Book::catch_up_all(&self.books, &self.survey).await));
             }
         }
         reading.as_ref().expect("there has been one").1.clone()

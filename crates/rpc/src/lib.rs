@@ -17,7 +17,7 @@ pub use answers::{
 pub use books::{BookAnswer, BookEntriesQuery, BookPage, BookQuery, Origin, RecordsQuery};
 pub use convert::{Malformed, Replies};
 pub use refusal::{Reason, Refusal};
-pub use surveys::{SurveyAnswer, SurveyQuery, Surveyed};
+pub use surveys::{Pages, PagesQuery, SurveyAnswer, SurveyQuery, Surveyed};
 
 /// The types generated from `proto/tidewater/v1/tidewater.proto`.
 #[allow(missing_docs, clippy::all, clippy::too_many_lines)]

@@ -1,8 +1,10 @@
 //! The question about many wallets, and its answer.
 
 use tidewater_protocol::{
-    BoundPass, Digest, EpochShare, Height, SurveyStatus, WalletId, WalletSummary,
+    BoundPass, Digest, EpochShare, Height, Position, SurveyStatus, WalletId, WalletSummary,
 };
+
+use crate::{BookEntriesQuery, BookPage, LogRecord, StatementQuery};
 
 /// The wallets that a survey is about.
 #[derive(Clone)]
@@ -33,4 +35,24 @@ pub struct SurveyAnswer {
     pub summaries: Vec<WalletSummary>,
     /// The validator's signature on the status, if it was asked for.
     pub share: Option<EpochShare>,
+}
+
+/// A page of each of some statements and books of a survey's wallets.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PagesQuery {
+    /// Only their accounts, cursors and limits count.
+    pub statements: Vec<StatementQuery>,
+    /// Each with a limit.
+    pub books: Vec<BookEntriesQuery>,
+}
+
+/// The first few of those pages.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Pages {
+    /// Those of all the statements, with their receipts: oldest first, and each once.
+    pub records: Vec<LogRecord>,
+    /// Where each statement goes on.
+    pub next_cursors: Vec<Option<Position>>,
+    /// One for each book.
+    pub books: Vec<BookPage>,
 }

@@ -10,7 +10,7 @@ use crate::error::CallError;
 use crate::permission::Subject;
 
 /// So a stranger's default rate follows a book that gains 60,000 a second, with room to catch up.
-const ENTRIES_PER_READ: usize = 1_024;
+pub(super) const ENTRIES_PER_READ: usize = 1_024;
 
 impl Service {
     pub async fn book(&self, query: BookQuery) -> Result<BookAnswer, CallError> {

@@ -3,19 +3,27 @@
 //! To check a thousand passes takes far longer than the read, and they are most of the request. So a
 //! list is checked once, and kept under a random name. Its keys and its expiry are judged at each call.
 
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use lru::LruCache;
 use parking_lot::Mutex;
 use tidewater_protocol::{BoundPass, Digest, Scope, Signatory, Timestamp, WalletId};
-use tidewater_rpc::{MAX_SURVEYED_WALLETS, SurveyAnswer, SurveyQuery, Surveyed};
+use tidewater_rpc::{
+    MAX_BOOK_PAGE_ENTRIES, MAX_PAGE_RECORDS, MAX_SURVEYED_WALLETS, Pages, PagesQuery,
+    StatementQuery, SurveyAnswer, SurveyQuery, Surveyed,
+};
 
-use super::{OWN_RECORDS_PER_READ, RECORDS_PER_READ, Service};
+use super::books::ENTRIES_PER_READ;
+use super::{MAX_PAGE_BYTES, OWN_RECORDS_PER_READ, RECORDS_PER_READ, Service, one_page_of};
 use crate::error::CallError;
 use crate::permission::{Denial, Subject, check_audience, check_expiry};
 
 /// The lists that are kept take about 25 MB.
 const MAX_KEPT_WALLETS: usize = 1 << 18;
+/// After so long a call begins no further page, since clients then ask another validator too.
+const PAGES_TIME: Duration = Duration::from_millis(500);
 
 /// The lists that were used last, and their weight.
 pub(crate) struct Lists(Mutex<(LruCache<Digest, List>, usize)>);
@@ -41,6 +49,11 @@ impl Default for Lists {
 }
 
 impl Lists {
+    fn get(&self, name: Digest) -> Result<List, CallError> {
+        let unknown = || CallError::Malformed("this list is not kept; give its wallets".into());
+        self.0.lock().0.get(&name).cloned().ok_or_else(unknown)
+    }
+
     fn keep(&self, list: List) -> Digest {
         let (name, (lists, weight)) = (Digest(rand::random()), &mut *self.0.lock());
         *weight += list.weight();
@@ -61,12 +74,7 @@ impl Service {
     ) -> Result<(Digest, SurveyAnswer), CallError> {
         let (name, list) = match surveyed {
             Surveyed::Wallets(wallets) => (None, self.check_list(wallets).await?),
-            Surveyed::List(name) => {
-                let list = self.lists.0.lock().0.get(&name).cloned();
-                let unknown =
-                    || CallError::Malformed("this list is not kept; give its wallets".into());
-                (Some(name), list.ok_or_else(unknown)?)
-            }
+            Surveyed::List(name) => (Some(name), self.lists.get(name)?),
         };
         let given = if query.summaries { list.wallets.len() } else { 0 };
         match name {
@@ -78,6 +86,49 @@ impl Service {
         let answer = self.backend.survey(&self.caller, list.wallets.clone(), query).await?;
         self.permit_all(&list).await?;
         Ok((name.unwrap_or_else(|| self.lists.keep(list)), answer))
+    }
+
+    /// They cost what one statement of their size would, and each book as much as a record.
+    pub async fn pages(&self, name: Digest, query: PagesQuery) -> Result<Pages, CallError> {
+        let list = self.lists.get(name)?;
+        let (records, entries) = check_pages(&query, &list)?;
+        let price = |records, per_read, entries| records / per_read + entries / ENTRIES_PER_READ;
+        let full_price = price(records, RECORDS_PER_READ, entries);
+        self.call.pay_for_page(1 + full_price).await?;
+        self.permit_all(&list).await?;
+        let pages = self.read_pages(query).await?;
+        self.permit_all(&list).await?;
+        let entries = pages.books.iter().map(|it| it.entries.len()).sum();
+        let records = pages.records.len() + pages.books.len();
+        self.call.settle_reads(full_price, price(records, OWN_RECORDS_PER_READ, entries));
+        Ok(pages)
+    }
+
+    async fn read_pages(&self, query: PagesQuery) -> Result<Pages, CallError> {
+        let (mut pages, mut held, mut bytes) = (Pages::default(), Vec::new(), 0);
+        let began = Instant::now();
+        for StatementQuery { wallet, currency, cursor, limit, .. } in query.statements {
+            let newest = StatementQuery::newest(wallet, currency, limit);
+            let query = StatementQuery { cursor, proofs: true, ..newest };
+            let mut page = self.backend.statement(&self.caller, query).await?;
+            let rest = page.records.split_off(one_page_of(&page.records));
+            held.push(self.hold_records(&page.records)?);
+            bytes += page.records.iter().map(|it| it.transfer.bytes().len()).sum::<usize>();
+            pages.next_cursors.push(rest.first().map(|it| it.position).or(page.next_cursor));
+            pages.records.append(&mut page.records);
+            if bytes > MAX_PAGE_BYTES / 2 || began.elapsed() > PAGES_TIME {
+                break;
+            }
+        }
+        pages.records.sort_by_key(|it| it.position);
+        pages.records.dedup_by_key(|it| it.position);
+        for query in query.books {
+            pages.books.push(self.backend.book_entries(&self.caller, query).await?);
+            if began.elapsed() > PAGES_TIME {
+                break;
+            }
+        }
+        Ok(pages)
     }
 
     async fn check_list(
@@ -122,4 +173,22 @@ impl Service {
             (verdict, _) => verdict,
         }
     }
+}
+
+/// Gives how many records and entries they ask for. A book counts as a record too.
+fn check_pages(query: &PagesQuery, list: &List) -> Result<(usize, usize), CallError> {
+    let PagesQuery { statements, books } = query;
+    let listed = HashSet::<_>::from_iter(list.wallets.iter());
+    let records = statements.iter().map(|it| it.limit).sum::<usize>() + books.len();
+    let entries = books.iter().map(|it| it.limit).sum::<usize>();
+    let is_sound = |wallet, limit, has_place| has_place && limit > 0 && listed.contains(wallet);
+    let are_sound = statements.iter().all(|it| is_sound(&it.wallet, it.limit, it.cursor.is_some()))
+        && books.iter().all(|it| is_sound(&it.wallet, it.limit, it.from < it.end));
+    if are_sound && records <= MAX_PAGE_RECORDS && entries <= MAX_BOOK_PAGE_ENTRIES {
+        return Ok((records, entries));
+    }
+    Err(CallError::Malformed(format!(
+        "each page needs a wallet of the list, a place and a limit; the limits may add up to \
+        {MAX_PAGE_RECORDS} records and {MAX_BOOK_PAGE_ENTRIES} entries"
+    )))
 }

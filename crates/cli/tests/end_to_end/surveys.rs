@@ -1,9 +1,14 @@
 //! The calls about many wallets or ids, and credentials that are limited to wallets.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use tidewater_client::{ReadError, Resolution, SurveyQuery, Surveyed};
-use tidewater_protocol::{Digest, Pass, Position, Scope, Timestamp, TransferId, WalletKey};
+use futures_util::future::join_all;
+use tidewater_client::{PagesQuery, ReadError, Resolution, StatementQuery, SurveyQuery, Surveyed};
+use tidewater_protocol::{
+    Currency, Digest, Outcome, Pass, Position, Scope, Timestamp, TransferId, WalletKey,
+};
+use tidewater_rpc::{BookEntriesQuery, Origin};
 
 use crate::feed::pay;
 use crate::harness::{ALICE, BOB, Folder, curl};
@@ -58,7 +63,7 @@ async fn a_survey_takes_each_wallets_pass_at_each_call() {
     validator
         .balance(tidewater_client::BalanceQuery::latest(
             tidewater_protocol::WalletId::NOBODY,
-            tidewater_protocol::Currency::USD,
+            Currency::USD,
         ))
         .await
         .unwrap();
@@ -139,4 +144,86 @@ fn a_credential_for_some_wallets_opens_no_other_and_not_the_log() {
         );
     }
     assert_eq!(["log", "log/stream"].map(|it| status(it, "")), [403; 2]);
+}
+
+#[tokio::test]
+async fn pages_are_given_only_of_a_lists_wallets_and_within_their_limits() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with("--private --validators 1");
+    let (client, [alice, bob]) = (folder.client(), [ALICE, BOB].map(|it| folder.wallet(it)));
+    let positions = ["1", "2"].map(|it| {
+        pay(&folder, BOB, it)["receipt"]["inclusion"]["entry"]["position"].as_u64().map(Position)
+    });
+    client.refresh().await.unwrap();
+    let (validator, genesis) = (&client.validators()[0], folder.genesis());
+    let expiry = Timestamp::from(SystemTime::now() + Duration::from_secs(3600));
+    let audience = genesis.committee().unwrap().configuration().validators[0].public_key;
+    let pass = Pass::sign(genesis.network(), Scope::Wallet(bob.id()), expiry, &bob)
+        .bound_to(genesis.network(), audience);
+    let wallets = Surveyed::Wallets(vec![(bob.id(), Some(pass))]);
+    let (list, _) = validator.survey(wallets, SurveyQuery::default()).await.unwrap();
+    let ask = |list, wallet, cursor, limits: &[usize]| {
+        let page =
+            |&it| StatementQuery { cursor, ..StatementQuery::newest(wallet, Currency::USD, it) };
+        let statements = limits.iter().map(page).collect();
+        validator.pages(list, PagesQuery { statements, books: Vec::new() })
+    };
+
+    let pages = ask(list, bob.id(), positions[1], &[1, 2]).await.unwrap();
+    assert!(pages.records.iter().map(|it| Some(it.position)).eq(positions));
+    assert_eq!(pages.next_cursors[0], positions[0]);
+    assert!(ask(list, alice.id(), positions[1], &[1]).await.is_err());
+    assert!(ask(Digest::default(), bob.id(), positions[1], &[1]).await.is_err());
+    assert!(ask(list, bob.id(), None, &[1]).await.is_err());
+    for limits in [&[0][..], &[1000, 25], &[1; 1025], &[usize::MAX; 2]] {
+        assert!(ask(list, bob.id(), positions[1], limits).await.is_err());
+    }
+    let book = BookEntriesQuery {
+        wallet: alice.id(),
+        from: 0,
+        end: 1,
+        origin: Origin::Position(positions[1].unwrap()),
+        limit: 1,
+    };
+    let query = PagesQuery { statements: Vec::new(), books: vec![book] };
+    assert!(validator.pages(list, query).await.is_err());
+
+    folder.run(&format!("--json wallet replace-key --key {BOB} --new next.key")).json(0);
+    assert!(ask(list, bob.id(), positions[1], &[1]).await.is_err());
+}
+
+/// Some of the wallets are in a second list, and some transfers are on two of the statements.
+#[tokio::test(flavor = "multi_thread")]
+async fn many_wallets_are_followed_from_any_position_and_as_they_move() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with("--private --validators 1");
+    let (client, alice) = (folder.client(), folder.wallet(ALICE));
+    let key = |it: u16| WalletKey::from_seed(&Digest::sha256(&it.to_le_bytes()).0);
+    let keys = Vec::from_iter((0..1100).map(key));
+    keys.iter().for_each(|it| client.read_as(it.id(), it));
+    let wallets = Vec::from_iter(keys.iter().map(WalletKey::id));
+    let pay = async |payer: &WalletKey, payee, cents| {
+        let order = client.order(payee, Currency::USD, cents).await;
+        let entry = *client.submit(payer.sign(&order).unwrap()).await.unwrap().entry();
+        assert_eq!(entry.outcome, Outcome::Applied);
+        entry.position
+    };
+    let mut due =
+        BTreeSet::from_iter(join_all(wallets.iter().map(|&it| pay(&alice, it, 10_000))).await);
+    let middle = *due.iter().nth(1050).unwrap();
+    let mut followers = [Position(0), middle].map(|it| (client.follow_wallets(&wallets, it), it));
+    for round in 1..4 {
+        for (follower, next) in &mut followers {
+            let (start, mut read) = (*next, Vec::new());
+            while due.range(*next..).next().is_some() {
+                let stretch = follower.try_next().await.unwrap();
+                assert_eq!(stretch.start.position, *next);
+                read.extend(stretch.records.iter().map(|it| it.position));
+                *next = stretch.end.position;
+            }
+            assert!(read.iter().eq(due.range(start..)));
+        }
+        let pairs = keys.iter().step_by(round).zip(wallets.iter().rev().step_by(round + 1).cycle());
+        due.extend(join_all(pairs.map(|(payer, &payee)| pay(payer, payee, 1))).await);
+    }
 }

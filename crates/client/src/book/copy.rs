@@ -58,6 +58,11 @@ impl Copy {
         Self { reach, entries: Index::default(), earlier: Index::default() }
     }
 
+    /// How many of its entries can no longer change. Those of a book that is not open do with each debit.
+    pub fn settled_count(&self) -> u64 {
+        if self.reach.count > self.reach.openings.len() as u64 { self.reach.count } else { 0 }
+    }
+
     /// An earlier outbox did not see a fee that had just been sent under its reference, and called its
     /// own payment applied. So its debits rank before all others, as they did then.
     pub fn ranked(debit: EarlierDebit) -> BookEntry {

@@ -59,21 +59,24 @@ impl Keeper {
     }
 
     /// A copy at a head that is at or after every receipt that anybody held, that head as a claim
-    /// names it, and its lineage. Such a head may be `given`, with its epoch.
+    /// names it, and its lineage. Such a head may be `given`, with its epoch and some of the entries before it.
     pub async fn catch_up(
         &mut self,
-        mut given: Option<(Timestamp, BookStatus)>,
+        mut given: Option<(Timestamp, BookStatus, Vec<BookEntry>)>,
     ) -> Result<(Copy, Head, u64), ReadError> {
         loop {
-            let (epoch, status) = match given.take() {
+            let (epoch, status, newest) = match given.take() {
                 Some(given) => given,
-                None => self.client.confirmed_book(self.wallet).await?,
+                None => {
+                    let (epoch, status) = self.client.confirmed_book(self.wallet).await?;
+                    (epoch, status, Vec::new())
+                }
             };
             if self.must_load {
                 self.load(&status).await;
             }
             let is_doubted = self.epoch != Some(epoch);
-            match self.advance(self.copy.clone(), &status, is_doubted).await {
+            match self.advance(self.copy.clone(), &status, &newest, is_doubted).await {
                 Ok(copy) => {
                     let (old, is_first) =
                         (std::mem::replace(&mut self.copy, copy), self.epoch.is_none());
@@ -107,18 +110,19 @@ impl Keeper {
         &mut self,
         mut copy: Copy,
         status: &BookStatus,
+        newest: &[BookEntry],
         mut is_doubted: bool,
     ) -> Result<Copy, Fault> {
-        // Those of a book that is not open change with each debit.
-        let has_only_openings = copy.reach.count <= copy.reach.openings.len() as u64;
         let mut openings = None;
         if copy.reach.head != status.head {
-            let fits = !has_only_openings && self.extend(&mut copy, status).await?.is_some();
+            let fits =
+                copy.settled_count() > 0 && self.extend(&mut copy, status, newest).await?.is_some();
             if !fits {
                 (copy.entries, copy.reach.count) = (Index::default(), 0);
                 copy.reach.head = self.shelf.first_head;
-                openings =
-                    Some(self.extend(&mut copy, status).await?.ok_or(ReadError::Unconfirmed)?);
+                openings = Some(
+                    self.extend(&mut copy, status, newest).await?.ok_or(ReadError::Unconfirmed)?,
+                );
                 is_doubted = true;
             }
         }
@@ -140,12 +144,18 @@ impl Keeper {
     }
 
     /// Adds the entries up to the signed head, and gives the opening entries among them. It gives
-    /// `None` if they do not continue the copy, whose entries must then be dropped.
+    /// `None` if they do not continue the copy, whose entries must then be dropped. The `newest` may spare a call.
     async fn extend(
         &self,
         copy: &mut Copy,
         status: &BookStatus,
+        newest: &[BookEntry],
     ) -> Result<Option<Vec<BookEntry>>, Fault> {
+        if copy.reach.head.after(newest) == status.head {
+            copy.entries = self.add(copy.entries.clone(), newest.into()).await?;
+            (copy.reach.count, copy.reach.head) = (status.count, status.head);
+            return Ok(Some(newest.iter().filter(|it| it.key().is_none()).copied().collect()));
+        }
         let (mut cursor, mut openings) = (BookCursor::from(status), Vec::new());
         let horizon =
             self.horizon.filter(|_| copy.reach.count == 0).map(|_| self.oldest_needed(status));

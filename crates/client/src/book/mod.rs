@@ -9,6 +9,7 @@ mod keeper;
 mod records;
 mod run;
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -25,7 +26,7 @@ use self::keeper::Keeper;
 pub(crate) use self::keeper::blocking;
 use self::records::Records;
 use crate::reads::CALLS_AT_ONCE;
-use crate::{Client, Findings, ReadError};
+use crate::{Client, Findings, ReadError, Survey};
 
 /// An older copy is not searched. A head stays valid for 30 s longer than any order that claims it.
 const MAX_AGE: Duration = Duration::from_secs(10);
@@ -92,14 +93,21 @@ impl Book {
         self.snapshot(Some(Instant::now())).await.map(drop)
     }
 
-    /// The same for these books, as of a survey of their wallets in this order. Only those that have changed are read.
-    pub async fn catch_up_all(books: &[Self], findings: &Findings) -> Result<(), ReadError> {
-        let behind = books
-            .iter()
-            .zip(findings.summaries())
-            .filter(|(book, it)| !book.confirm(findings, it.head));
-        let steps =
-            Vec::from_iter(behind.map(|(book, it)| book.catch_up_to(findings, findings.book(it))));
+    /// The same for these books, by a survey of their wallets in this order. Only those that have changed are read.
+    pub async fn catch_up_all(books: &[Self], survey: &Survey) -> Result<(), ReadError> {
+        let findings = &survey.read().await?;
+        let all = books.iter().zip(findings.summaries());
+        let behind = Vec::from_iter(all.filter(|(book, it)| !book.confirm(findings, it.head)));
+        let known =
+            HashMap::from_iter(behind.iter().map(|(book, it)| {
+                (it.wallet, book.latest().map_or(0, |it| it.copy.settled_count()))
+            }));
+        // Each book can also be read by itself.
+        let mut few = survey.new_entries(findings, &known).await.unwrap_or_default();
+        let steps = Vec::from_iter(behind.into_iter().map(|(book, it)| {
+            let newest = few.remove(&it.wallet).unwrap_or_default();
+            book.catch_up_to(findings, findings.book(it), newest)
+        }));
         stream::iter(steps).buffer_unordered(CALLS_AT_ONCE).try_collect().await
     }
 
@@ -120,13 +128,15 @@ impl Book {
         &self,
         &Findings { began, epoch, .. }: &Findings,
         status: BookStatus,
+        newest: Vec<BookEntry>,
     ) -> Result<(), ReadError> {
         let mut keeper = self.0.keeper.lock().await;
         // A catch-up that began earlier may have come further, and a head can be read for only a few seconds.
         let is_usable = self.0.latest.read().as_ref().is_none_or(|it| !it.is_damaged.load(Relaxed));
         if is_usable
             && keeper.0.is_before(&status)
-            && let Ok((copy, head, lineage)) = keeper.0.catch_up(Some((epoch, status))).await
+            && let Ok((copy, head, lineage)) =
+                keeper.0.catch_up(Some((epoch, status, newest))).await
         {
             *self.0.latest.write() =
                 Some(Snapshot { copy, head, began, lineage, is_damaged: false.into() }.into());

@@ -177,7 +177,7 @@ impl Client {
     }
 
     /// A long read, which counts what it has verified.
-    async fn ask_anyone<T, Reading>(
+    pub(super) async fn ask_anyone<T, Reading>(
         &self,
         read: impl Fn(Arc<Validator>, Arc<AtomicU32>) -> Reading,
     ) -> Result<T, ReadError>

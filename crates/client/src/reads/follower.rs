@@ -12,7 +12,7 @@ use tidewater_rpc::LogRecord;
 use super::rotation::Rotation;
 use crate::error::Denials;
 use crate::reads::waits::{LONG_SILENCE, RETRY_DELAY};
-use crate::transport::validator::Pages;
+use crate::transport::validator::LogStream;
 use crate::{Client, ReadError, Validator};
 
 /// A record that is this old when it comes is late. A validator's pace is judged each time that it
@@ -110,7 +110,7 @@ struct Reader {
 
 struct Source {
     validator: Arc<Validator>,
-    pages: Pages,
+    pages: LogStream,
     /// That of its next record. It begins with the one before the bookmark, to show that it has the same log.
     position: Position,
     pace: Pace,

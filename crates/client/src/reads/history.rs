@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use tidewater_protocol::{
-    Balance, BlockResults, Confirmed, Currency, DebitCount, Height, Position, Timestamp, WalletId,
+    Balance, Confirmed, Currency, DebitCount, Height, Position, Timestamp, WalletId,
 };
 use tidewater_rpc::{BalanceQuery, LogRecord, MAX_PAGE_RECORDS, StatementQuery};
 
@@ -54,13 +54,11 @@ pub struct StatementEvidence {
 }
 
 /// A reading, with the balances that had to be confirmed for it.
-struct Reading<K> {
+pub(super) struct Reading<K> {
     /// It has taken the records, newest first.
-    kept: K,
+    pub kept: K,
     opening: Option<Confirmed<Balance>>,
     closing: Option<Confirmed<Balance>>,
-    /// The positions of some records that it had to pass before it came to its end, newest first.
-    passed: Vec<Position>,
 }
 
 /// The same for a statement.
@@ -86,6 +84,13 @@ pub(crate) struct End {
     debits: bool,
     /// A transfer from which to read back, if one is known. It spares a poll of the quorum.
     cursor: Option<Position>,
+}
+
+impl End {
+    /// With the position of the account's latest transfer.
+    pub fn at(closing: Balance, cursor: Option<Position>) -> Self {
+        Self { cursor, ..closing.into() }
+    }
 }
 
 impl From<Balance> for End {
@@ -177,45 +182,13 @@ impl Client {
         end: End,
         keep: impl Fn(LogRecord) -> Option<T> + Copy,
     ) -> Result<Vec<T>, ReadError> {
-        Ok(self.listing(start, end, keep).await?.kept)
+        let keep = move |all: &mut Vec<T>, it| all.extend(keep(it));
+        let mut all = self.reading(start, end, keep).await?.kept;
+        all.reverse();
+        Ok(all)
     }
 
-    /// The same up to `block`, and the checkpoint there. `closing` is of that block or a later one, and
-    /// `latest` is the position of its last transfer.
-    ///
-    /// A validator can begin near that block only if it is in its archive. So this also gives `signposts`
-    /// for the next call: positions of later transfers, newest first.
-    pub(super) async fn history_until<T>(
-        &self,
-        start: Start,
-        (closing, latest): (Balance, Option<Position>),
-        block: &BlockResults,
-        mut signposts: Vec<Position>,
-        keep: impl Fn(LogRecord) -> Option<T> + Copy,
-    ) -> Result<(Vec<T>, Checkpoint, Vec<Position>), ReadError> {
-        let earlier = (latest >= Some(block.next_position())).then_some(block.height);
-        signposts.retain(|&it| it >= block.next_position());
-        let cursor = if earlier.is_some() { signposts.last().copied() } else { latest };
-        let end = End { earlier, cursor, ..closing.into() };
-        let reading = self.listing(start, end, keep).await?;
-        signposts.extend(reading.passed);
-        signposts.dedup();
-        Ok((reading.kept, reading.closing.map_or(closing, |it| it.statement).into(), signposts))
-    }
-
-    async fn listing<T>(
-        &self,
-        start: Start,
-        end: End,
-        keep: impl Fn(LogRecord) -> Option<T> + Copy,
-    ) -> Result<Reading<Vec<T>>, ReadError> {
-        let mut reading =
-            self.reading(start, end, move |all: &mut Vec<T>, it| all.extend(keep(it))).await?;
-        reading.kept.reverse();
-        Ok(reading)
-    }
-
-    async fn reading<K: Default>(
+    pub(super) async fn reading<K: Default>(
         &self,
         start: Start,
         end: End,
@@ -238,13 +211,11 @@ async fn history_from<K: Default>(
     keep: impl Fn(&mut K, LogRecord),
     verified: &AtomicU32,
 ) -> Result<Reading<K>, ReadError> {
-    let mut reading =
-        Reading { kept: K::default(), opening: None, closing: None, passed: Vec::new() };
-    let (mut count, mut oldest, mut next, mut later) = (0, None::<(Position, Height)>, None, 0);
+    let mut reading = Reading { kept: K::default(), opening: None, closing: None };
+    let (mut count, mut oldest, mut next) = (0, None::<(Position, Height)>, None);
     let take = |record: LogRecord| {
         if record.height > earlier.unwrap_or(closing.height) {
-            reading.passed.extend((later % MAX_PAGE_RECORDS == 0).then_some(record.position));
-            (next, later) = (Some(record.position), later + 1);
+            next = Some(record.position);
         } else {
             (count, oldest) = (count + 1, Some((record.position, record.height)));
             keep(&mut reading.kept, record);

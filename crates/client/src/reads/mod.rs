@@ -9,6 +9,7 @@ mod follower;
 mod governance;
 mod hedged;
 mod history;
+mod pages;
 mod race;
 mod rotation;
 pub(crate) mod statement;

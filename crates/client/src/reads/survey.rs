@@ -24,13 +24,13 @@ const LONGEST_QUIET: Duration = Duration::from_secs(4);
 
 /// Reads the same wallets again and again. The client needs each one's key or pass, or a member's pass.
 pub struct Survey {
-    client: Client,
-    parts: Vec<Part>,
+    pub(super) client: Client,
+    pub(super) parts: Vec<Part>,
 }
 
 /// As many as one call takes.
-struct Part {
-    wallets: Vec<WalletId>,
+pub(super) struct Part {
+    pub wallets: Vec<WalletId>,
     /// The name under which each member has kept them.
     lists: Mutex<HashMap<PublicKey, Digest>>,
     /// The last that were confirmed, with their digest.
@@ -165,12 +165,22 @@ impl Part {
         validator: &Validator,
         query: SurveyQuery,
     ) -> Result<SurveyAnswer, ReadError> {
+        let ask = |list| async move { Ok(validator.survey(Surveyed::List(list), query).await?.1) };
+        self.with_list(validator, ask).await
+    }
+
+    /// Makes a call with the name under which this validator keeps the wallets.
+    pub async fn with_list<T, Call: Future<Output = Result<T, ReadError>>>(
+        &self,
+        validator: &Validator,
+        call: impl Fn(Digest) -> Call,
+    ) -> Result<T, ReadError> {
         let list = self.lists.lock().get(&validator.member).copied();
         if let Some(list) = list {
-            match with_retries(|| validator.survey(Surveyed::List(list), query)).await {
+            match with_retries(|| call(list)).await {
                 // It has forgotten the list, or a pass has been renewed since.
                 Err(error) if error.is_refused_outright() => {}
-                answer => return answer.map(|it| it.1),
+                answer => return answer,
             }
         }
         let wallets = Surveyed::Wallets(
@@ -180,6 +190,6 @@ impl Part {
         let (list, _) =
             with_retries(|| validator.survey(wallets.clone(), SurveyQuery::default())).await?;
         self.lists.lock().insert(validator.member, list);
-        Ok(with_retries(|| validator.survey(Surveyed::List(list), query)).await?.1)
+        with_retries(|| call(list)).await
     }
 }

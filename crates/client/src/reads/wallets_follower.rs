@@ -1,23 +1,29 @@
 //! The transfers of many wallets in the order of the log, without reading the log.
 //!
 //! A [survey](super::Survey) says how many each account has had, and so many distinct ones with receipts
-//! must be all. Statements are read backwards, so a backlog is cut into stretches that fit in memory.
+//! must be all. Statements are read backwards, and prove nothing until they are complete. So of a long
+//! backlog it first keeps only the positions, and then reads those again in stretches that fit in memory.
 
-use std::collections::{BTreeMap, HashMap};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater_protocol::{AccountSummary, Balance, BlockResults, Currency, Position, WalletId};
+use itertools::Itertools;
+use tidewater_protocol::{
+    AccountSummary, Balance, BlockResults, BookEntry, Position, SurveyStatus, WalletId,
+    WalletSummary,
+};
 use tidewater_rpc::{LogRecord, MAX_PAGE_RECORDS};
-use tokio::sync::Notify;
 
-use super::{BookCursor, Bookmark, CALLS_AT_ONCE, Checkpoint, Findings, Start, Survey};
+use super::history::End;
+use super::pages::{Account, Walk};
+use super::{BookCursor, Bookmark, CALLS_AT_ONCE, Findings, Start, Survey};
+use crate::error::expect;
 use crate::{Client, ReadError};
 
-/// A stretch is meant to have at most so many records, about 40 MB. One with four times as many is cut.
-const STRETCH_RECORDS: u64 = 1 << 15;
-
-type Account = (WalletId, Currency);
+/// A stretch has at most so many records, about 40 MB.
+const STRETCH_RECORDS: usize = 1 << 15;
+/// About so many positions are kept, in 200 MB. What comes after them is read once more.
+const BACKLOG_RECORDS: u64 = 1 << 23;
 
 /// A part of the log.
 #[derive(Clone, Debug)]
@@ -35,16 +41,36 @@ pub struct WalletsFollower {
     client: Client,
     survey: Survey,
     bookmark: Bookmark,
-    /// Of the accounts that are known to have no transfer between the checkpoint and the bookmark.
-    checkpoints: HashMap<Account, Checkpoint>,
-    /// Positions in the accounts' backlogs, newest first.
-    signposts: HashMap<Account, Vec<Position>>,
-    /// The books whose unpaid entries are followed too, and how far each has been read.
-    books: HashMap<WalletId, u64>,
-    /// Those entries from the bookmark on.
-    unpaid: BTreeMap<Position, WalletId>,
+    progress: Progress,
+    /// The books whose unpaid entries are followed too.
+    books: Vec<WalletId>,
     /// Whether the last stretch ended where the log did.
     is_caught_up: bool,
+}
+
+/// What has been proven beyond the bookmark. An accepted loss may undo it.
+#[derive(Default)]
+struct Progress {
+    /// Where that ends, unless it is at the bookmark.
+    end: Option<Bookmark>,
+    /// How many transfers the accounts had before there, once that is known.
+    counts: Option<HashMap<Account, u64>>,
+    /// Those between the bookmark and there, oldest first.
+    backlog: VecDeque<(Position, Account)>,
+    /// How far each book has been read.
+    entry_counts: HashMap<WalletId, u64>,
+    /// Their unpaid entries from the bookmark on.
+    unpaid: BTreeMap<Position, WalletId>,
+}
+
+/// What a reading of statements keeps.
+#[derive(Default)]
+struct Kept {
+    positions: Vec<(Position, Account)>,
+    /// Those at these positions, if they are few enough.
+    records: Vec<LogRecord>,
+    /// How many each account has after those.
+    later: HashMap<Account, u64>,
 }
 
 impl Client {
@@ -54,65 +80,96 @@ impl Client {
         wallets: &[WalletId],
         from: impl Into<Bookmark>,
     ) -> WalletsFollower {
-        let (checkpoints, signposts, books, unpaid, is_caught_up) = Default::default();
+        let (progress, books, is_caught_up) = Default::default();
         let (client, survey, bookmark) = (self.clone(), self.survey(wallets), from.into());
-        WalletsFollower {
-            client,
-            survey,
-            bookmark,
-            checkpoints,
-            signposts,
-            books,
-            unpaid,
-            is_caught_up,
-        }
+        WalletsFollower { client, survey, bookmark, progress, books, is_caught_up }
     }
 }
 
 impl WalletsFollower {
     /// It also gives the notes and the rejections in the books of these, which must be among its wallets.
     pub fn with_unpaid_of(self, wallets: &[WalletId]) -> Self {
-        Self { books: wallets.iter().map(|&it| (it, 0)).collect(), ..self }
+        Self { books: wallets.into(), ..self }
     }
 
     /// The next stretch. It waits up to 4 s for a record, and then gives one without. After an error, call it again.
     pub async fn try_next(&mut self) -> Result<Stretch, ReadError> {
+        let mut at_hand = Vec::new();
+        loop {
+            let (start, Some(end)) = (self.bookmark, self.progress.end) else {
+                at_hand = self.look_ahead().await?;
+                continue;
+            };
+            let reading = self.read(std::mem::take(&mut at_hand), end).await;
+            // If the log still leads to the end, no loss has come between the counts and the records.
+            if end != start && self.client.bookmark(end.position).await? != Some(end) {
+                self.progress = Progress::default();
+                continue;
+            }
+            let (records, cut) = reading?;
+            let Progress { backlog, unpaid, .. } = &mut self.progress;
+            backlog.drain(..backlog.partition_point(|it| it.0 < cut.position));
+            *unpaid = unpaid.split_off(&cut.position);
+            (self.bookmark, self.progress.end) = (cut, Some(end).filter(|&it| it != cut));
+            return Ok(Stretch { start, end: cut, records });
+        }
+    }
+
+    /// The next records, and where they end.
+    async fn read(
+        &self,
+        mut records: Vec<LogRecord>,
+        end: Bookmark,
+    ) -> Result<(Vec<LogRecord>, Bookmark), ReadError> {
+        let Progress { backlog, unpaid, .. } = &self.progress;
+        let unpaid = unpaid.range(..end.position);
+        let positions = backlog.iter().map(|it| it.0).merge(unpaid.clone().map(|it| *it.0));
+        let last = positions.dedup().nth(STRETCH_RECORDS).filter(|it| it.next() < end.position);
+        let is_due = |position: Position| last.is_none_or(|it| position <= it);
+        if records.is_empty() {
+            let mut walks = HashMap::new();
+            for &(cursor, account) in backlog.iter().take_while(|it| is_due(it.0)) {
+                let walk = walks.entry(account).or_insert(Walk { account, cursor, count: 0 });
+                *walk = Walk { account, cursor, count: walk.count + 1 };
+            }
+            let keep = |all: &mut Vec<_>, _, it: &LogRecord| all.push(it.clone());
+            let walks = Vec::from_iter(walks.into_values());
+            records = self.survey.walk(&walks, self.bookmark.position, &keep).await?;
+        }
+        let unpaid = unpaid.filter(|it| is_due(*it.0)).map(|(&it, &wallet)| (wallet, it));
+        for (wallet, positions) in unpaid.into_group_map() {
+            for positions in positions.chunks(MAX_PAGE_RECORDS) {
+                records.extend(self.client.book_records(wallet, positions).await?);
+            }
+        }
+        records.retain(|it| is_due(it.position));
+        records.sort_by_key(|it| it.position);
+        records.dedup_by_key(|it| it.position);
+        let cut = records.last().filter(|_| last.is_some()).map_or(end, Bookmark::after);
+        Ok((records, cut))
+    }
+
+    /// Proves which positions are due, up to the end of the log if they are not too many. If they are few,
+    /// it gives their records too.
+    async fn look_ahead(&mut self) -> Result<Vec<LogRecord>, ReadError> {
         if std::mem::take(&mut self.is_caught_up) {
             self.survey.await_news().await;
         }
         let (findings, position) = (self.survey.read().await?, self.bookmark.position);
-        let left = findings.status.log_length.0.checked_sub(position.0).ok_or(ReadError::Undone)?;
-        self.read_books(&findings).await?;
-        let due = self.moved(&findings).map(|(account, it)| {
-            it.count.saturating_sub(self.checkpoints.get(&account).map_or(0, |it| it.count))
-        });
-        let due = due.sum::<u64>() + self.unpaid.len() as u64;
-        let mut length = left.div_ceil(due.div_ceil(STRETCH_RECORDS).max(1));
-        loop {
-            if let Some(stretch) = self.read(&findings, length).await? {
-                self.is_caught_up = stretch.end.position == position + left;
-                return Ok(stretch);
-            }
-            length = length.div_ceil(8);
-        }
-    }
+        let status = findings.status;
+        let left = status.log_length.0.checked_sub(position.0).ok_or(ReadError::Undone)?;
+        // A book can be read from that height for only a few seconds.
+        let (entry_counts, unpaid) = self.read_books(&findings).await?;
+        let moved = accounts_in(&findings).filter(|it| it.2.latest >= Some(position));
+        let moved = Vec::from_iter(moved);
+        let counted = |account: &Account| match &self.progress.counts {
+            Some(counts) => Some(counts.get(account).copied().unwrap_or(0)),
+            None => (position.0 == 0).then_some(0),
+        };
+        let due = moved.iter().map(|it| it.2.count.saturating_sub(counted(&it.0).unwrap_or(0)));
+        let due = due.sum::<u64>();
+        let length = left.div_ceil(due.div_ceil(BACKLOG_RECORDS).max(1));
 
-    /// The accounts that have a transfer from the bookmark on.
-    fn moved<'a>(
-        &self,
-        findings: &'a Findings,
-    ) -> impl Iterator<Item = (Account, AccountSummary)> + use<'a> {
-        let position = self.bookmark.position;
-        accounts_in(findings).filter(move |it| it.1.latest >= Some(position))
-    }
-
-    /// About `length` positions, up to the end of a block. It gives up if they have too many records.
-    async fn read(
-        &mut self,
-        findings: &Findings,
-        length: u64,
-    ) -> Result<Option<Stretch>, ReadError> {
-        let (position, status) = (self.bookmark.position, findings.status);
         // The end comes first. If the start then still holds, no loss has come between the two stretches.
         let (last, first) =
             (self.block_before(position + length).await?, self.block_before(position).await?);
@@ -120,57 +177,53 @@ impl WalletsFollower {
         if self.bookmark.block.is_some() && self.bookmark != start {
             return Err(ReadError::Undone);
         }
-        let Some(last) = last.filter(|_| length > 0) else {
-            return Ok(Some(Stretch { start, end: start, records: Vec::new() }));
-        };
-        if last.timestamp > status.timestamp {
+        let last = last.filter(|_| length > 0);
+        if last.is_some_and(|it| it.timestamp > status.timestamp) {
             return Err(ReadError::Unconfirmed);
         }
-        let end = Bookmark { position: last.next_position(), block: Some(last.block) };
-        let (kept, is_full) = (&AtomicU64::new(0), &Notify::new());
-        let keep = move |record: LogRecord| {
-            if kept.fetch_add(1, Relaxed) > 4 * STRETCH_RECORDS && length > 1 {
-                is_full.notify_one();
-            }
-            Some(record).filter(|it| it.position >= position)
-        };
-        let closing = |(wallet, currency), AccountSummary { amount, count, .. }| {
-            let (height, timestamp) = (status.height, status.timestamp);
-            Balance { wallet, currency, amount, count, height, timestamp, date: None }
-        };
-        let unknown =
-            first.map_or(Start::After(Checkpoint::default()), |it| Start::Since(it.timestamp));
-        let client = &self.client;
-        let readings = Vec::from_iter(self.moved(findings).map(|(account, it)| {
-            let start = self.checkpoints.get(&account).copied().map_or(unknown, Start::After);
-            let closing = (closing(account, it), it.latest);
-            let signposts = self.signposts.get(&account).cloned().unwrap_or_default();
-            async move {
-                client
-                    .history_until(start, closing, &last, signposts, keep)
-                    .await
-                    .map(|it| (account, it))
-            }
-        }));
-        let readings: Vec<_> = tokio::select! {
-            biased;
-            () = is_full.notified() => return Ok(None),
-            all = stream::iter(readings).buffer_unordered(CALLS_AT_ONCE).try_collect() => all?,
-        };
-        let mut records = self.unpaid_before(end.position).await?;
+        let end = last
+            .map_or(start, |it| Bookmark { position: it.next_position(), block: Some(it.block) });
 
-        let resting = accounts_in(findings).filter(|it| it.1.latest < Some(position));
-        self.checkpoints
-            .extend(resting.map(|(account, it)| (account, closing(account, it).into())));
-        for (account, (kept, checkpoint, signposts)) in readings {
-            self.signposts.insert(account, signposts);
-            records.extend(kept);
-            self.checkpoints.insert(account, checkpoint);
+        let keep = &|kept: &mut Kept, account, record: &LogRecord| {
+            if record.position >= end.position {
+                *kept.later.entry(account).or_default() += 1;
+            } else if record.position >= position {
+                kept.positions.push((record.position, account));
+                kept.records.extend((due <= STRETCH_RECORDS as u64).then(|| record.clone()));
+            }
+        };
+        let (mut walks, mut uncounted) = (Vec::new(), Vec::new());
+        for &(account, wallet, summary) in &moved {
+            if let Some((before, cursor)) = counted(&account).zip(summary.latest) {
+                expect(before < summary.count, "an account's count has fallen")?;
+                walks.push(Walk { account, cursor, count: summary.count - before });
+            } else {
+                // Its count at the bookmark must be confirmed too.
+                let since = Start::Since(first.map(|it| it.timestamp).unwrap_or_default());
+                let end = End::at(closing(status, wallet, summary), summary.latest);
+                let keep = move |kept: &mut Kept, it: LogRecord| keep(kept, account, &it);
+                uncounted.push(self.client.reading(since, end, keep));
+            }
         }
-        (self.bookmark, self.unpaid) = (end, self.unpaid.split_off(&end.position));
-        records.sort_by_key(|it| it.position);
-        records.dedup_by_key(|it| it.position);
-        Ok(Some(Stretch { start, end, records }))
+        let mut kept: Kept = self.survey.walk(&walks, position, keep).await?;
+        let mut readings = stream::iter(uncounted).buffer_unordered(CALLS_AT_ONCE);
+        while let Some(more) = readings.try_next().await? {
+            kept.positions.extend(more.kept.positions);
+            kept.records.extend(more.kept.records);
+            kept.later.extend(more.kept.later);
+        }
+        drop(readings);
+
+        let count = |(account, _, it): (Account, _, AccountSummary)| {
+            (account, it.count - kept.later.get(&account).unwrap_or(&0))
+        };
+        let counts = Some(accounts_in(&findings).map(count).collect());
+        kept.positions.sort_unstable();
+        let backlog = kept.positions.into();
+        self.progress = Progress { end: Some(end), counts, backlog, entry_counts, unpaid };
+        (self.bookmark, self.is_caught_up) =
+            (start, length == left && due <= STRETCH_RECORDS as u64);
+        Ok(kept.records)
     }
 
     /// That of the entry before this position, which the log has had.
@@ -179,39 +232,49 @@ impl WalletsFollower {
         self.client.results_at(Position(last)).await?.ok_or(ReadError::Undone).map(Some)
     }
 
-    async fn read_books(&mut self, findings: &Findings) -> Result<(), ReadError> {
-        let position = self.bookmark.position;
-        for summary in findings.summaries() {
-            let Some(count) = self.books.get_mut(&summary.wallet) else { continue };
+    /// The books' counts, and their unpaid entries from the bookmark on.
+    async fn read_books(
+        &self,
+        findings: &Findings,
+    ) -> Result<(HashMap<WalletId, u64>, BTreeMap<Position, WalletId>), ReadError> {
+        let (position, mut unpaid) = (self.bookmark.position, self.progress.unpaid.clone());
+        let count_of = |it| self.progress.entry_counts.get(it).copied().unwrap_or(0);
+        let known = self.books.iter().map(|it| (*it, count_of(it))).collect();
+        let few = self.survey.new_entries(findings, &known).await?;
+        for summary @ &WalletSummary { wallet, entry_count, .. } in findings.summaries() {
+            let mut note = |entries: &[BookEntry]| {
+                let due = entries.iter().filter(|it| it.key().is_some() && !it.is_paid());
+                let due = due.map(|it| it.position()).filter(|&it| it >= position);
+                unpaid.extend(due.map(|it| (it, wallet)));
+            };
+            let Some(&count) = known.get(&wallet) else { continue };
+            if let Some(all) = few.get(&wallet).filter(|it| count + it.len() as u64 >= entry_count)
+            {
+                note(all);
+                continue;
+            }
             let mut cursor = BookCursor::from(&findings.book(summary));
-            while cursor.end > *count && cursor.position().is_none_or(|it| it >= position) {
+            while cursor.end > count && cursor.position().is_none_or(|it| it >= position) {
                 let entries;
-                (entries, cursor) = self.client.book_entries(cursor, *count, 1).await?;
-                let unpaid = entries.iter().filter(|it| it.key().is_some() && !it.is_paid());
-                let due = unpaid.map(|it| it.position()).filter(|&it| it >= position);
-                self.unpaid.extend(due.map(|it| (it, summary.wallet)));
-            }
-            *count = summary.entry_count;
-        }
-        Ok(())
-    }
-
-    async fn unpaid_before(&self, end: Position) -> Result<Vec<LogRecord>, ReadError> {
-        let (mut positions, mut records) = (HashMap::<_, Vec<_>>::new(), Vec::new());
-        self.unpaid
-            .range(..end)
-            .for_each(|(&it, &wallet)| positions.entry(wallet).or_default().push(it));
-        for (wallet, positions) in positions {
-            for positions in positions.chunks(MAX_PAGE_RECORDS) {
-                records.extend(self.client.book_records(wallet, positions).await?);
+                (entries, cursor) = self.client.book_entries(cursor, count, 1).await?;
+                note(&entries);
             }
         }
-        Ok(records)
+        Ok((findings.summaries().map(|it| (it.wallet, it.entry_count)).collect(), unpaid))
     }
 }
 
-fn accounts_in(findings: &Findings) -> impl Iterator<Item = (Account, AccountSummary)> {
-    findings
-        .summaries()
-        .flat_map(|it| it.accounts.iter().map(|account| ((it.wallet, account.currency), *account)))
+fn accounts_in(findings: &Findings) -> impl Iterator<Item = (Account, WalletId, AccountSummary)> {
+    (0..).zip(findings.summaries()).flat_map(|(place, it)| {
+        let of = move |&summary: &AccountSummary| {
+            (Account { place, currency: summary.currency }, it.wallet, summary)
+        };
+        it.accounts.iter().map(of)
+    })
+}
+
+fn closing(status: SurveyStatus, wallet: WalletId, summary: AccountSummary) -> Balance {
+    let (SurveyStatus { height, timestamp, .. }, AccountSummary { currency, amount, count, .. }) =
+        (status, summary);
+    Balance { wallet, currency, amount, count, height, timestamp, date: None }
 }

@@ -16,9 +16,9 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage,
-    BookQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, RecordsQuery,
-    Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery, SurveyAnswer,
-    SurveyQuery, Surveyed, proto,
+    BookQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, Pages, PagesQuery,
+    RecordsQuery, Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
+    SurveyAnswer, SurveyQuery, Surveyed, proto,
 };
 use tonic::Streaming;
 
@@ -31,7 +31,7 @@ use crate::transport::connection::Connection;
 /// A page of blocks must reach a proof, and those can lie far apart.
 const MAX_BLOCK_PAGE_BYTES: usize = 64 << 20;
 
-pub(crate) type Pages = Streaming<proto::LogPage>;
+pub(crate) type LogStream = Streaming<proto::LogPage>;
 
 /// Makes one call of the API, within the connection's timeout.
 macro_rules! call {
@@ -213,6 +213,24 @@ impl Validator {
         Ok((list, answer))
     }
 
+    /// The first few of these pages. It verifies the records, but not which statements they are on.
+    pub async fn pages(&self, list: Digest, query: PagesQuery) -> Result<Pages, ReadError> {
+        let asked = [query.statements.len(), query.books.len()];
+        let limit = query.statements.iter().map(|it| it.limit).sum();
+        let request = self.request_as(&[], (list, query).into());
+        let mut pages = Pages::try_from(call!(self.connection, get_pages, request)?)?;
+        let given = [pages.next_cursors.len(), pages.books.len()];
+        let do_fit = given != [0; 2] && given[0] <= asked[0] && given[1] <= asked[1];
+        expect(do_fit && pages.records.len() <= limit, "the pages are not the ones asked for")?;
+        let ascend = pages.records.is_sorted_by(|one, next| one.position < next.position);
+        expect(ascend, "the records are out of order")?;
+        let are_applied = pages.records.iter().all(|it| it.outcome == Outcome::Applied);
+        expect(are_applied, "a record was rejected, and moved nothing")?;
+        self.verify_records(&mut pages.records, true).await?;
+        self.check_signatures(&Vec::from_iter(pages.records.iter().map(|it| it.transfer.clone())))?;
+        Ok(pages)
+    }
+
     /// The results of the block that holds this position, unless it says that the log ends before that.
     pub async fn results(&self, position: Position) -> Result<Option<BlockResults>, ReadError> {
         let connection = &self.connection;
@@ -264,7 +282,7 @@ impl Validator {
     ) -> Result<impl Stream<Item = Result<Vec<LogRecord>, ReadError>> + Send + Unpin, ReadError>
     {
         let pages = self.open_log(from, proofs).await?;
-        let next = move |(validator, mut pages, from): (Arc<Self>, Pages, Position)| async move {
+        let next = move |(validator, mut pages, from): (Arc<Self>, LogStream, Position)| async move {
             let Some(page) = pages.message().await? else { return Ok(None) };
             let page = Vec::<LogRecord>::try_from(page)?;
             let records = validator.check_log(page, from, proofs).await?;
@@ -328,7 +346,11 @@ impl Validator {
     }
 
     /// Pages for [`Self::check_log`].
-    pub(crate) async fn open_log(&self, from: Position, proofs: bool) -> Result<Pages, ReadError> {
+    pub(crate) async fn open_log(
+        &self,
+        from: Position,
+        proofs: bool,
+    ) -> Result<LogStream, ReadError> {
         let request =
             self.request_as(&[], proto::FollowLogRequest { from_position: from.0, proofs });
         call!(self.connection, follow_log, request)

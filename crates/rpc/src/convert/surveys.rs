@@ -2,8 +2,8 @@
 
 use tidewater_protocol::{BoundPass, Digest, Height, Position, SurveyStatus, Timestamp, codec};
 
-use super::{Malformed, copy, fixed};
-use crate::{SurveyAnswer, SurveyQuery, Surveyed, proto};
+use super::{Malformed, copy, fixed, required};
+use crate::{Pages, PagesQuery, SurveyAnswer, SurveyQuery, Surveyed, proto};
 
 impl From<(Surveyed, SurveyQuery)> for proto::GetSurveyRequest {
     fn from(
@@ -73,4 +73,50 @@ impl TryFrom<proto::GetSurveyResponse> for (Digest, SurveyAnswer) {
         let share = message.share.map(TryInto::try_into).transpose()?;
         Ok((fixed(&message.list, "list")?, SurveyAnswer { status, summaries, share }))
     }
+}
+
+impl From<(Digest, PagesQuery)> for proto::GetPagesRequest {
+    fn from((list, PagesQuery { statements, books }): (Digest, PagesQuery)) -> Self {
+        Self {
+            list: copy(&list.0),
+            statements: statements.into_iter().map(Into::into).collect(),
+            books: books.into_iter().map(Into::into).collect(),
+        }
+    }
+}
+
+impl TryFrom<proto::GetPagesRequest> for (Digest, PagesQuery) {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetPagesRequest) -> Result<Self, Malformed> {
+        let query = PagesQuery { statements: all(message.statements)?, books: all(message.books)? };
+        Ok((fixed(&message.list, "list")?, query))
+    }
+}
+
+impl From<Pages> for proto::GetPagesResponse {
+    fn from(Pages { records, next_cursors, books }: Pages) -> Self {
+        Self {
+            records: Some(records.into()),
+            next_ends: next_cursors.into_iter().map(|it| it.map_or(0, |it| it.0 + 1)).collect(),
+            books: books.into_iter().map(Into::into).collect(),
+        }
+    }
+}
+
+impl TryFrom<proto::GetPagesResponse> for Pages {
+    type Error = Malformed;
+
+    fn try_from(message: proto::GetPagesResponse) -> Result<Self, Malformed> {
+        let next_cursors = message.next_ends.iter().map(|it| it.checked_sub(1).map(Position));
+        Ok(Self {
+            records: required(message.records, "records")?,
+            next_cursors: next_cursors.collect(),
+            books: all(message.books)?,
+        })
+    }
+}
+
+fn all<M, T: TryFrom<M, Error = Malformed>>(messages: Vec<M>) -> Result<Vec<T>, Malformed> {
+    messages.into_iter().map(T::try_from).collect()
 }

@@ -6,8 +6,8 @@ use prost::Message;
 use tidewater_protocol::{Batch, BatchDigest, Currency, Digest, Position, codec};
 use tidewater_rpc::{
     Answer, BalanceQuery, BlockPage, BookEntriesQuery, BookPage, BookQuery, LogQuery, LogRecord,
-    Lookup, NodeStatus, Reason, RecordsQuery, Replies, SettingsQuery, StatementPage,
-    StatementQuery, SurveyAnswer, SurveyQuery, Surveyed, proto,
+    Lookup, NodeStatus, Pages, PagesQuery, Reason, RecordsQuery, Replies, SettingsQuery,
+    StatementPage, StatementQuery, SurveyAnswer, SurveyQuery, Surveyed, proto,
 };
 use tidewater_testkit::START;
 
@@ -83,6 +83,8 @@ pub fn run(input: &[u8]) -> bool {
         | converts::<proto::GetRecordsRequest, RecordsQuery>(input)
         | converts::<proto::GetSurveyRequest, (Surveyed, SurveyQuery)>(input)
         | converts::<proto::GetSurveyResponse, (Digest, SurveyAnswer)>(input)
+        | converts::<proto::GetPagesRequest, (Digest, PagesQuery)>(input)
+        | converts::<proto::GetPagesResponse, Pages>(input)
         | converts::<proto::Policy, tidewater_protocol::Policy>(input)
         | converts::<proto::GetStatementRequest, StatementQuery>(input)
         | converts::<proto::GetBlocksResponse, BlockPage>(input)
