@@ -1,5 +1,6 @@
 //! SQLite or PostgreSQL, with the same SQL. Every value is a parameter, and never part of the text.
 
+use std::convert::Infallible;
 use std::io;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -203,6 +204,15 @@ impl Store {
         }
     }
 
+    /// Copies SQLite's write-ahead log into its file. The writer would otherwise stop for all of that.
+    pub(crate) async fn copy_log_back(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(RETRY_DELAY / 4).await;
+            // The writer reports what lasts, and copies what is left.
+            _ = raw_sql("PRAGMA wal_checkpoint").execute(&self.readers).await;
+        }
+    }
+
     /// A change that is on the disk when it has been committed.
     pub(crate) async fn begin(&self) -> sqlx::Result<Transaction<'static, Any>> {
         self.begin_with(if self.is_sqlite {
@@ -256,14 +266,17 @@ pub(crate) async fn for_rows<T>(
     // SQLite searches all of a statement's numbered parameters for each one.
     let is_sqlite = connection.backend_name() == "SQLite";
     let place = |number| if is_sqlite { "?".into() } else { format!("${number}") };
-    let mut answers = Vec::new();
+    let (mut answers, mut prepared) = (Vec::new(), (0, String::new()));
     while !rows.is_empty() {
         // Of lengths above 16 only powers of two are used, so that the statements stay prepared.
         let length =
             if rows.len() < 16 { rows.len() } else { ROWS_AT_ONCE.min(1 << rows.len().ilog2()) };
-        let places: Vec<String> = (1..=length * columns).map(place).collect();
-        let tuples: Vec<_> = places.chunks(columns).map(|it| it.join(",")).collect();
-        let text = text.replace("ROWS", &format!("({})", tuples.join("),(")));
+        if prepared.0 != length {
+            let places: Vec<String> = (1..=length * columns).map(place).collect();
+            let tuples: Vec<_> = places.chunks(columns).map(|it| it.join(",")).collect();
+            prepared = (length, text.replace("ROWS", &format!("({})", tuples.join("),("))));
+        }
+        let text = prepared.1.clone();
         let statement = rows[..length].iter().fold(query(AssertSqlSafe(text)), bind);
         answers.extend(statement.fetch_all(&mut *connection).in_time().await?);
         rows = &rows[length..];

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use tidewater_client::{LogRecord, ReadError};
 use tidewater_protocol::{Outcome, Position};
 use tokio::sync::{Notify, mpsc};
@@ -13,11 +14,13 @@ use crate::halts::Halt;
 use crate::movement::MovementRow;
 use crate::payer::MAX_SOUGHT;
 use crate::source::{Reading, Source};
-use crate::store::Cursor;
+use crate::store::{Cursor, Encoded};
 use crate::{CallError, FeedError, Payer, RETRY_DELAY, Store, Watchlist};
 
 /// The most pages that are verified ahead. Those that wait are filed in one transaction.
 pub(crate) const PAGES_AHEAD: usize = 32;
+/// Fewer are not worth waking another core for.
+const RECORDS_FOR_A_CORE: usize = 512;
 /// After so long without a record, it looks whether the database or the log has gone back.
 const QUIET: Duration = Duration::from_secs(2);
 
@@ -167,17 +170,23 @@ impl Feed<'_> {
                 self.payer.client.add_holds(endings).await?;
                 continue;
             }
-            let unfiled = reading.records.iter().filter(|it| it.position >= cursor.next_position);
+            let unfiled = reading
+                .records
+                .par_iter()
+                .with_min_len(RECORDS_FOR_A_CORE)
+                .filter(|it| it.position >= cursor.next_position);
             let entries: Vec<_> = unfiled
-                .flat_map(|it| {
+                .flat_map_iter(|it| {
                     MovementRow::all_in(it, &committee, &directory, |wallet| {
                         watched.includes(wallet, it.position)
                     })
                 })
+                .map(Encoded::from)
                 .collect();
             drop(watched);
-            if self.store.file(cursor, end, &entries).await? {
-                if !entries.is_empty() {
+            let has_movements = !entries.is_empty();
+            if self.store.file(cursor, end, entries).await? {
+                if has_movements {
                     self.filed.notify_one();
                 }
                 return Ok(Cursor { next_position: end.position, ..cursor });

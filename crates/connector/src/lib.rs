@@ -133,6 +133,7 @@ impl Connector {
             self.keep.map(|it| store.prune(it, webhook.map(Webhook::name), &payer.client).boxed()),
             payer.exchange.clone().map(|it| it.reread().boxed()),
             Some(lag::watch(&payer.client, store, condition).boxed()),
+            store.is_sqlite.then(|| store.copy_log_back().boxed()),
             Some(store.refile(&payer.client).boxed()),
         ];
         // Verifying old pages must not hold up the feed.

@@ -1,6 +1,7 @@
 //! What the feed says of a payment.
 
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tidewater_client::LogRecord;
 use tidewater_protocol::{
     Action, Committee, Currency, Digest, HoldTerms, Leg, Outcome, Reference, Transfer, TransferId,
@@ -113,17 +114,22 @@ pub(crate) enum Side {
 /// Movements, oldest first.
 #[derive(Debug, Default, Serialize, ToSchema)]
 pub(crate) struct Page {
-    pub movements: Vec<Movement>,
+    #[schema(value_type = Vec<Movement>)]
+    pub movements: Vec<Box<RawValue>>,
     /// The legs of new holds of which a watched wallet is a payee or the resolver. None of its money has moved.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub holds: Vec<Movement>,
+    #[schema(value_type = Vec<Movement>)]
+    pub holds: Vec<Box<RawValue>>,
     /// Give this as `after` to go on, now or later.
     pub next: i64,
 }
 
 impl Page {
-    pub fn push(&mut self, movement: Movement) {
-        let is_notice = matches!(movement.side, Side::Payee | Side::Resolver);
+    /// It takes the JSON as it was filed. In a text, those quotes would be escaped.
+    pub fn push(&mut self, movement: Box<RawValue>) {
+        let is_notice = [r#""side":"payee""#, r#""side":"resolver""#]
+            .iter()
+            .any(|it| movement.get().contains(it));
         if is_notice { &mut self.holds } else { &mut self.movements }.push(movement);
     }
 

@@ -3,19 +3,23 @@
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 
+use serde::Deserialize;
 use sqlx::{query, query_scalar};
 use tidewater_client::Client;
-use tidewater_protocol::Digest;
+use tidewater_protocol::{Digest, Timestamp};
 
 use crate::database::InTime;
 use crate::movement::NUMBERS_PER_POSITION;
 use crate::payer::MAX_SOUGHT;
 use crate::payment::rfc_3339;
 use crate::store::Filter;
-use crate::{FeedError, Store};
+use crate::{FeedError, RETRY_DELAY, Store};
 
-/// The longest pause between two rounds.
-const INTERVAL: Duration = Duration::from_mins(1);
+/// What it reads of a movement.
+#[derive(Deserialize)]
+struct Dated {
+    time: String,
+}
 
 /// A reader is behind the oldest movement that is kept.
 #[derive(Debug, thiserror::Error)]
@@ -50,7 +54,8 @@ impl Store {
             if let Err(error) = self.prune_all(age, webhook, client).await {
                 tracing::warn!(%error, "cannot delete old movements just now");
             }
-            tokio::time::sleep(INTERVAL.min(age)).await;
+            // Long rounds would take half of the feed's turns to write.
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
@@ -60,8 +65,13 @@ impl Store {
         webhook: Option<Digest>,
         client: &Client,
     ) -> Result<(), FeedError> {
+        let now = Timestamp::from(SystemTime::now());
+        let first = self.entries::<Dated>(Filter::default(), 1).await?;
+        if first.iter().all(|it| it.1[0].time >= rfc_3339(now - age)) {
+            return Ok(());
+        }
         // Either clock may be ahead.
-        let oldest = rfc_3339(client.confirm_present().await?.min(SystemTime::now().into()) - age);
+        let oldest = rfc_3339(client.confirm_present().await?.min(now) - age);
         loop {
             let cursor = self.cursor().await?;
             // Until then, only the movements show which log the feed has read.
@@ -72,7 +82,7 @@ impl Store {
                 Some(name) => self.delivered(name).await?.last,
                 None => i64::MAX,
             };
-            let entries = self.entries(Filter::default(), MAX_SOUGHT).await?;
+            let entries = self.entries::<Dated>(Filter::default(), MAX_SOUGHT).await?;
             let old =
                 entries.iter().take_while(|it| it.0 <= delivered && it.1[0].time < oldest).count();
             // A position goes whole, and the page may end within one.

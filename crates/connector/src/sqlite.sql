@@ -1,6 +1,6 @@
 -- Readers then hold up no writer.
 PRAGMA journal_mode = WAL;
--- Random references touch pages all over an index: keep 64 MB of them, and copy them back seldom.
+-- Keep 64 MB of pages. The log is begun anew at 256 MB, if it has not been by then.
 PRAGMA cache_size = -65536;
-PRAGMA wal_autocheckpoint = 16384;
+PRAGMA wal_autocheckpoint = 65536;
 PRAGMA temp_store = MEMORY;

@@ -5,13 +5,34 @@
 
 use std::collections::HashMap;
 
-use sqlx::{AssertSqlSafe, Row, query, query_as};
+use serde::de::DeserializeOwned;
+use sqlx::{AssertSqlSafe, Row, query, query_as, query_scalar};
 use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, Reference, WalletId};
 
 use crate::database::{InTime, for_rows};
 use crate::movement::{Movement, MovementRow, NUMBERS_PER_POSITION};
 use crate::{Store, bookmarks, gaps};
+
+/// So many rows share a span of the index of references, which then takes 3 MB. Four times as many
+/// make filing half as dear again (journal/connector-volumes.md).
+const SPAN_ROWS: i64 = 1 << 16;
+const IN_ANY_SPAN: &str = " AND span IN (WITH RECURSIVE spans (it) AS (SELECT min(span) FROM movements \
+    UNION ALL SELECT it + 1 FROM spans WHERE it < (SELECT max(span) FROM movements)) SELECT it FROM spans)";
+
+/// A [`MovementRow`] as the table has it.
+pub(crate) struct Encoded {
+    number: i64,
+    /// Its wallet, its reference and its movements.
+    texts: [String; 3],
+}
+
+impl From<MovementRow> for Encoded {
+    fn from(MovementRow { number, reference, movements }: MovementRow) -> Self {
+        let json = movements.iter().map(ascii_json).collect();
+        Self { number, texts: [movements[0].wallet.into(), reference.to_string(), json] }
+    }
+}
 
 /// How far the feed has come, and with which wallets.
 #[derive(Clone, Copy)]
@@ -70,36 +91,37 @@ impl Store {
         &self,
         cursor: Cursor,
         end: Bookmark,
-        entries: &[MovementRow],
+        rows: Vec<Encoded>,
     ) -> sqlx::Result<bool> {
-        let row = |MovementRow { number, reference, movements }: &MovementRow| {
-            let json = movements.iter().map(ascii_json);
-            (*number, [movements[0].wallet.to_string(), reference.to_string(), json.collect()])
-        };
-        let rows: Vec<_> = entries.iter().map(row).collect();
         let mut change = self.begin_unsynced().await?;
-        let update = query(
-            "UPDATE feed SET next_position = $1 WHERE next_position = $2 AND last_watched = $3",
+        let update = query_scalar::<_, i64>(
+            "UPDATE feed SET next_position = $1, filed = filed + $2 \
+            WHERE next_position = $3 AND last_watched = $4 RETURNING filed - $2",
         )
         .bind(end.position.0.cast_signed())
+        .bind(rows.len() as i64)
         .bind(cursor.next_position.0.cast_signed())
-        .bind(cursor.last_watched)
-        .execute(&mut *change)
-        .in_time()
-        .await?;
-        if update.rows_affected() == 0 {
+        .bind(cursor.last_watched);
+        let Some(filed) = update.fetch_all(&mut *change).in_time().await?.pop() else {
             return change.rollback().in_time().await.map(|()| false);
-        }
+        };
         if cursor.bookmark.is_none() {
             // Nothing was filed without a bookmark, so the recheck would only read these again.
             let update =
                 query("UPDATE feed SET rechecked = $1 WHERE NOT EXISTS (SELECT 1 FROM movements)");
             update.bind(end.position.0.cast_signed()).execute(&mut *change).in_time().await?;
         }
-        let insert =
-            "INSERT INTO movements VALUES ROWS ON CONFLICT (number) DO NOTHING RETURNING number";
-        let inserted = for_rows(&mut change, insert, &rows, 4, |to, (number, texts)| {
-            texts.iter().fold(to.bind(*number), |to, text| to.bind(text.clone()))
+        let insert = match (cursor.is_doubted, self.is_sqlite) {
+            (true, _) => {
+                "INSERT INTO movements VALUES ROWS ON CONFLICT (number) DO NOTHING RETURNING number"
+            }
+            // A statement that could fail halfway would first copy each page that it changes.
+            (false, true) => "INSERT OR IGNORE INTO movements VALUES ROWS",
+            (false, false) => "INSERT INTO movements VALUES ROWS ON CONFLICT (number) DO NOTHING",
+        };
+        let rows = Vec::from_iter((filed..).map(|it| it / SPAN_ROWS).zip(rows));
+        let inserted = for_rows(&mut change, insert, &rows, 5, |to, (span, row)| {
+            row.texts.iter().fold(to.bind(row.number), |to, text| to.bind(text.clone())).bind(*span)
         });
         let new = inserted.await?;
         if cursor.is_doubted {
@@ -134,17 +156,18 @@ impl Store {
     }
 
     /// Up to `limit` entries, each with its number. Those beyond the cursor may have gaps between them.
-    pub(crate) async fn entries(
+    pub(crate) async fn entries<T: DeserializeOwned>(
         &self,
         filter: Filter,
         limit: usize,
-    ) -> sqlx::Result<Vec<(i64, Vec<Movement>)>> {
+    ) -> sqlx::Result<Vec<(i64, Vec<T>)>> {
         self.check_refiled().await?;
         let wallet = filter.wallet.map(|it| ("wallet", it.to_string()));
         let reference = filter.reference.map(|it| ("reference", it.to_string()));
         let (columns, values): (Vec<_>, Vec<_>) = wallet.into_iter().chain(reference).unzip();
-        let terms: Vec<_> =
+        let mut terms: Vec<_> =
             columns.iter().zip(3..).map(|(it, at)| format!(" AND {it} = ${at}")).collect();
+        terms.extend(filter.reference.map(|_| IN_ANY_SPAN.into()));
         let text = format!(
             "SELECT number, json FROM movements WHERE number > $1{} \
             AND number <= {NUMBERS_PER_POSITION} * (SELECT next_position FROM feed GROUP BY only_row) \
@@ -154,11 +177,15 @@ impl Store {
         let select = query_as(AssertSqlSafe(text)).bind(filter.after).bind(limit as i64);
         let select = values.into_iter().fold(select, |select, value| select.bind(value));
         let rows: Vec<(i64, String)> = select.fetch_all(&self.readers).in_time().await?;
-        rows.into_iter().map(|(number, json)| Ok((number, movements_in(&json)?))).collect()
+        rows.into_iter().map(|(number, json)| Ok((number, all_in(&json)?))).collect()
     }
 }
 
 pub(crate) fn movements_in(json: &str) -> sqlx::Result<Vec<Movement>> {
+    all_in(json)
+}
+
+fn all_in<T: DeserializeOwned>(json: &str) -> sqlx::Result<Vec<T>> {
     let movements = serde_json::Deserializer::from_str(json).into_iter();
     movements.collect::<Result<_, _>>().map_err(sqlx::Error::decode)
 }
@@ -166,6 +193,9 @@ pub(crate) fn movements_in(json: &str) -> sqlx::Result<Vec<Movement>> {
 /// A stranger chooses the memo, and a database's encoding need not have its characters.
 pub(crate) fn ascii_json(movement: &Movement) -> String {
     let json = serde_json::to_string(movement).expect("it is plain data");
+    if json.is_ascii() {
+        return json;
+    }
     json.encode_utf16().fold(String::with_capacity(json.len()), |mut text, unit| {
         match u8::try_from(unit) {
             Ok(byte @ ..0x80) => text.push(byte.into()),

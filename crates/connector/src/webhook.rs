@@ -10,13 +10,14 @@ use hmac::{Hmac, KeyInit, Mac};
 use reqwest::redirect::Policy;
 use reqwest::{Response, StatusCode, Url};
 use serde::Serialize;
+use serde_json::value::RawValue;
 use sha2::Sha256;
 use tidewater_protocol::Digest;
 use tokio::sync::Notify;
 
 use crate::condition::Condition;
 use crate::deliveries::Delivered;
-use crate::movement::{Movement, Page};
+use crate::movement::Page;
 use crate::store::Filter;
 use crate::{RETRY_DELAY, Store};
 
@@ -214,7 +215,7 @@ impl Delivery<'_> {
 
 /// The page that follows the first `taken` movements, and how many of the entry after its `next` it completes.
 fn cut_page(
-    entries: Vec<(i64, Vec<Movement>)>,
+    entries: Vec<(i64, Vec<Box<RawValue>>)>,
     after: i64,
     mut taken: usize,
     limit: usize,
@@ -222,7 +223,7 @@ fn cut_page(
     let (mut page, mut bytes) = (Page { next: after, ..Page::default() }, 0);
     for (number, movements) in entries {
         for movement in movements.into_iter().skip(taken) {
-            bytes += serde_json::to_vec(&movement).expect("it is plain data").len() + 1;
+            bytes += movement.get().len() + 1;
             if page.count() == limit || bytes > BYTES_AT_ONCE {
                 return (page, taken);
             }

@@ -261,7 +261,7 @@ fn copy_to_an_old_database(folder: &Folder, statements: &str) {
     let rows = "ATTACH 'new' AS later; \
         INSERT INTO feed SELECT 1, network, next_position, last_watched, 0 FROM later.feed; \
         INSERT INTO watched SELECT number, wallet FROM later.watched; \
-        INSERT INTO movements SELECT * FROM later.movements;";
+        INSERT INTO movements SELECT number, wallet, reference, json FROM later.movements;";
     folder.write(
         "old.sql",
         include_str!("../../../connector/src/schema/1.sql").to_owned() + rows + statements,
@@ -595,6 +595,41 @@ fn readers_are_told_if_a_wallet_is_put_back_after_they_have_passed_its_credit() 
 }
 
 #[test]
+fn a_search_by_reference_looks_into_every_span() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let connectors = ["".into(), format!("--database {}", postgres.url)]
+        .map(|it| watching_bob(&folder, &format!("--from 1 {it}")));
+    let (alice, bob, mut amounts) = (folder.wallet(ALICE), folder.wallet(BOB).id(), Vec::new());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (amount, cents, reference) in
+        [("0.01", 1, "SAME"), ("0.02", 2, "OTHER"), ("0.03", 3, "SAME")]
+    {
+        runtime.block_on(async {
+            let (client, reference) =
+                (folder.client(), tidewater_protocol::Reference::from_text(reference).unwrap());
+            let mut order = client.order(bob, tidewater_protocol::Currency::USD, cents).await;
+            order.reference = reference;
+            client.submit(alice.sign(&order).unwrap()).await.unwrap();
+        });
+        amounts.push(amount);
+        connectors.iter().for_each(|it| wait_for(it, &amounts));
+        let skip = "UPDATE feed SET filed = filed + 200000";
+        postgres.ask(skip);
+        shell(
+            &folder,
+            &format!(
+                "python3 -c \"import sqlite3; sqlite3.connect('connector.db').executescript('{skip}')\""
+            ),
+        );
+    }
+    assert_eq!(postgres.ask("SELECT span FROM movements ORDER BY number"), "0\n3\n6\n");
+    for connector in connectors {
+        assert_eq!(amounts_of(&connector.movements("reference=SAME")), ["0.01", "0.03"]);
+    }
+}
+
+#[test]
 fn nothing_is_filed_or_served_while_a_restore_fills_the_movements() {
     let (folder, postgres, receiver) = (Folder::new(), Postgres::start(), Receiver::taking(0));
     let _localnet = folder.localnet(1);
@@ -777,7 +812,7 @@ fn a_migration_does_not_read_all_movements_for_each_idle_wallet() {
     ));
     let count = "SELECT seq_tup_read + idx_tup_fetch FROM pg_stat_xact_user_tables WHERE relname = 'movements'";
     let read =
-        postgres.ask(&format!("; {} {count}", ["../postgres", "13", "14"].map(step).concat()));
+        postgres.ask(&format!("; {} {count}", ["../postgres", "13", "15"].map(step).concat()));
     assert!(read.lines().last().unwrap().parse::<u64>().unwrap() < 30_000, "{read}");
     assert_eq!(postgres.ask("SELECT DISTINCT since FROM watched"), "1\n");
 }

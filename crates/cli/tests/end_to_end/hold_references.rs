@@ -81,7 +81,7 @@ fn the_feed_files_and_finds_an_ending_under_its_holds_reference() {
     let script = format!(
         "{first_step}; ATTACH 'connector.db' AS new;
         INSERT INTO feed SELECT only_row, network, next_position, 0, 0 FROM new.feed;
-        INSERT INTO movements SELECT * FROM new.movements;
+        INSERT INTO movements SELECT number, wallet, reference, json FROM new.movements;
         UPDATE movements SET reference = '{signers}',
             json = replace(replace(json, 'INV-1', 'INV-2'), 'INV-3', 'INV-2')
             WHERE json NOT LIKE '%\"step\":\"hold\"%';"

@@ -37,3 +37,11 @@ CREATE TABLE IF NOT EXISTS told (
 
 -- The number of the last movement that has been deleted for its age.
 ALTER TABLE feed ADD COLUMN pruned BIGINT NOT NULL DEFAULT 0;
+
+-- How many rows `movements` has been given.
+ALTER TABLE feed ADD COLUMN filed BIGINT NOT NULL DEFAULT 0;
+-- References are random, so in one order each new row would change a page of its own. Rows that are filed
+-- at about the same time share a span, and so a few pages. A search looks into every span.
+ALTER TABLE movements ADD COLUMN span BIGINT NOT NULL DEFAULT 0;
+DROP INDEX movements_by_reference;
+CREATE INDEX movements_by_reference ON movements (span, reference, number);
