@@ -165,7 +165,7 @@ impl Store {
             let readers = Pool::sqlite_readers(url, size).await?;
             let writers = Pool::sqlite_writer(url).await?;
             // The journal's mode is kept in the file.
-            ownership::check(&mut *writers.acquire().await?).await?;
+            ownership::check(&mut **writers.lend().await?).await?;
             raw_sql(include_str!("sqlite.sql")).execute(&writers).await?;
             let store = Self { readers, writers, is_sqlite, place };
             store.migrate(network, first).await?;

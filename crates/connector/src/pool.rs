@@ -1,6 +1,7 @@
 //! The connections to the database. Each is a session of its own, at a server that takes writes.
 
 use std::io;
+use std::ops::DerefMut;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,8 @@ use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use sqlx::any::{AnyPoolOptions, AnyQueryResult, AnyRow, AnyStatement, AnyTypeInfo};
 use sqlx::pool::PoolConnection;
 use sqlx::{
-    Any, AnyConnection, AnyPool, Connection, Either, Execute, Executor, Row, SqlStr, Transaction,
+    Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Either, Execute, Executor, Row,
+    SqlSafeStr, SqlStr, Transaction,
 };
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -26,6 +28,13 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How often each of two connections is asked for its server process.
 const POOLER_PROBES: usize = 16;
+/// Fails unless the connection has the server process that it began with, which `postgres.sql` has put in
+/// its name. A pooler that is reloaded in another mode passes that name on to whichever it lends, and there
+/// the names of our prepared statements mean others.
+const CHECK_SESSION: &str = "DO 'BEGIN \
+    IF current_setting(''application_name'') NOT LIKE ''% #'' || pg_backend_pid() THEN \
+    RAISE ''the pooler has lent another session; give the connector a pool in session mode''; \
+    END IF; END'";
 
 /// Clones share their connections.
 #[derive(Clone, Debug)]
@@ -85,15 +94,19 @@ impl Pool {
                 true => async { Ok(true) }.boxed(),
                 false => it.ping().within(RETRY_DELAY).map_ok(|()| true).boxed(),
             })
-            // One that is silent, or has become read-only, would keep its place in the pool for ever.
-            .after_release(|it, _| check_writable(it).in_time().map_ok(|()| true).boxed())
+            // One that is silent, read-only or in another session would keep its place in the pool for ever.
+            .after_release(|it, _| {
+                let checks =
+                    async { it.execute(CHECK_SESSION).await.and(check_writable(it).await) };
+                checks.in_time().map_ok(|()| true).boxed()
+            })
             .connect_lazy(url)?;
         Ok(Self { connections, url: Some(Arc::new(Mutex::new(Url(url.into())))) })
     }
 
     /// A request that has begun to connect takes no connection that comes free, and the server may
     /// never grant it another. So a slow one is left to run, while the call looks for a free one.
-    pub async fn acquire(&self) -> sqlx::Result<PoolConnection<Any>> {
+    async fn acquire(&self) -> sqlx::Result<PoolConnection<Any>> {
         let Some(url) = &self.url else { return self.connections.acquire().await };
         let mut request = tokio::spawn(self.connections.acquire());
         let answer = loop {
@@ -116,9 +129,17 @@ impl Pool {
         &self,
         text: &'static str,
     ) -> BoxFuture<'_, sqlx::Result<Transaction<'static, Any>>> {
-        self.acquire()
-            .and_then(move |it| Transaction::begin(it, Some(SqlStr::from_static(text))))
-            .boxed()
+        let check = self.url.iter().map(|_| CHECK_SESSION);
+        let text = AssertSqlSafe(Vec::from_iter(check.chain([text])).join("; ")).into_sql_str();
+        self.acquire().and_then(move |it| Transaction::begin(it, Some(text))).boxed()
+    }
+
+    /// A connection for reading. A pooler changes its session only between transactions.
+    pub async fn lend(&self) -> sqlx::Result<Box<dyn DerefMut<Target = AnyConnection> + Send>> {
+        Ok(match self.url {
+            Some(_) => Box::new(self.begin_with("BEGIN READ ONLY").await?),
+            None => Box::new(self.acquire().await?),
+        })
     }
 }
 
@@ -173,7 +194,7 @@ impl<'p> Executor<'p> for &'p Pool {
         'p: 'e,
     {
         let steps = async move {
-            let mut connection = self.acquire().await?;
+            let mut connection = self.lend().await?;
             Ok(stream::iter(connection.fetch_many(query).collect::<Vec<_>>().await))
         };
         steps.try_flatten_stream().boxed()
@@ -186,7 +207,7 @@ impl<'p> Executor<'p> for &'p Pool {
     where
         'p: 'e,
     {
-        Box::pin(async move { self.acquire().await?.fetch_optional(query).await })
+        Box::pin(async move { self.lend().await?.fetch_optional(query).await })
     }
 
     fn prepare_with<'e>(
@@ -197,6 +218,6 @@ impl<'p> Executor<'p> for &'p Pool {
     where
         'p: 'e,
     {
-        Box::pin(async move { self.acquire().await?.prepare_with(sql, parameters).await })
+        Box::pin(async move { self.lend().await?.prepare_with(sql, parameters).await })
     }
 }

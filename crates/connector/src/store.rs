@@ -140,7 +140,7 @@ impl Store {
         let numbers =
             Vec::from_iter(wanted.iter().map(|it| it.0.0.cast_signed() * NUMBERS_PER_POSITION + 1));
         let select = "SELECT number, reference, json FROM movements WHERE number IN (ROWS)";
-        let mut connection = self.readers.acquire().in_time().await?;
+        let mut connection = self.readers.lend().in_time().await?;
         let rows = for_rows(&mut connection, select, &numbers, 1, |to, it| to.bind(*it)).await?;
         let rows = rows
             .iter()

@@ -8,8 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::thread;
 
-use tidewater_testkit::expect_failure;
-
 use crate::connector::Connector;
 use crate::feed::{pay, refusal, watching};
 use crate::harness::{BOB, Folder, eventually, free_ports, signal};
@@ -152,12 +150,14 @@ fn a_pooler_that_is_reloaded_in_transaction_mode_causes_no_panic() {
         || thread::scope(|scope| (0..8).for_each(|_| _ = scope.spawn(|| connector.status())));
     call();
     postgres.reload(&pooler, "= session", "= transaction");
-    expect_failure("once-20", "it has panicked", || {
-        for _ in 0..200 {
-            call();
-            assert!(!folder.read("log").contains("panicked"), "it has panicked");
-        }
-    });
+    for _ in 0..200 {
+        call();
+        assert!(!folder.read("log").contains("panicked"), "it has panicked");
+        let (status, page) = connector.call("movements", None);
+        assert!(status == 503 || page["movements"][0]["amount"] == "1.00", "{page}");
+    }
+    postgres.reload(&pooler, "= transaction", "= session");
+    assert_files(&folder, &connector, "2.00");
 }
 
 #[test]
