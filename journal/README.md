@@ -180,6 +180,8 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [The connector and `pay-file` on books](the-connector-on-books.md)
 - [Trying to break books](breaking-books.md)
 - [A connector for a bank without a validator](without-a-validator.md)
+- [The connector's volumes: the largest bank, and 2,000 wallets](connector-volumes.md)
+- [The gateway asks other firms through its bank's connector](the-gateway-and-other-firms.md)
 - [A claim holds for one epoch](claims-and-losses.md)
 - [A review of paying through the connector, and of `pay-file`](review-of-the-connector.md)
 - [Charging work to whoever asked for it](charging-for-work.md)

@@ -2,8 +2,24 @@
 
 **How it showed.** `ReleasesTest.everyFinalAnswerIsGivenAgainAlsoAfterKillsAndThenWithoutTheFolder` failed once at fe489bb2, on a crowded machine, with the sample of 5a038357.
 It gives a gateway two paid transactions without their UETRs, from a folder that has none of the old files. Both must stay `PDNG`.
-The second, which has a `TxId` and is the wallet's last old debit, got `ACSC`. The test ended before it compared balances, so we do not know that money moved.
+The second, which has a `TxId`, got `ACSC`. The test ended before it compared balances, so we do not know that money moved. None of its files was kept.
 
-**Cause.** Not known. We read `EarlierPayments`, `EarlierList`, `EarlierDebits` and `BookCopy`, and found no race. The first twin's `PDNG` may have had another reason, so the whole list may have been missed.
+**Cause.** Not known.
 
-**To try.** Run that case many times on a starved machine, with the report's text, the `.gateway` file and the wallet's statement kept at a failure.
+| guess | why not |
+|---|---|
+| It was the wallet's last old debit, and a validator lagged. | It is the eighth of ten. And a reading needs as many distinct proven debits as the opening entry counts. `noEarlierDebitIsLeftOutUnnoticed` drops each in turn, and all. |
+| An empty or stale opening. | The opening entries hash to a head that f+1 validators have signed within 20 s. A book that is not open is shown as it would open, with all its debits. |
+| The opening lacked that debit. | The run before had said `ACSC` of its UETR from an empty folder. So it had found the debit, or paid anew and claimed the aliases, which stop the twin too. |
+| A short `.gateway` file, or one of a killed run. | It is renamed into place whole, with a checksum. The killed runs used another folder. |
+| Two validators' readings were mixed, as the client hedges after 2 s. | Each has its own list. |
+| The wallet was not searched, or the notice was missing. | The bank's own is always first. Nothing is signed without a notice. |
+| Threads shared a parser or a hash. | Parts are immutable, and the gateway has no static state but a cache of patterns. |
+
+We ran only the twins 431 times on four crowded cores, while one or two validators were paused at random, and the whole test RUNS times for each release on two cores. All held.
+Rust, and so the connector and `pay-file`, and Python read earlier debits by the same count. None of them looks for twins.
+
+**What changed.** The SDK reads those debits twice: for their keys, and for the gateway's memos. In the failed test, the first reading had that debit. So the second is now given only if it has every key of the first, and otherwise the answer is `PDNG`.
+The gateway also checks that its books are open when it reads them, where it relied on the order of its calls. `earlierDebitsThatLackAKeyOfTheCopyAreNotGiven` failed before. Neither change explains the failure, so it stays on the list.
+
+**If it comes again,** the test now shows the report's text. Run it with `-Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS` to keep its files.

@@ -55,7 +55,8 @@ class ReleasesTest extends GatewayFixture {
       }
     }
     List<String> twins = paidOnesWithoutTheirUetrsAndInAscii(answers);
-    assertEquals(Collections.nCopies(twins.size(), "PDNG NARR"), run(WILLING + "empty", twins));
+    List<String> held = run(WILLING + "empty", twins);
+    assertEquals(Collections.nCopies(twins.size(), "PDNG NARR"), held, Files.readString(folder.resolve("out.xml")));
 
     var old = new Outbox(client, folder.resolve("localnet/outbox"));
     assertRepeats(old);
