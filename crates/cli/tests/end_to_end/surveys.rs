@@ -189,6 +189,10 @@ async fn pages_are_given_only_of_a_lists_wallets_and_within_their_limits() {
     assert!(validator.pages(list, query).await.is_err());
 
     folder.run(&format!("--json wallet replace-key --key {BOB} --new next.key")).json(0);
+    // A receipt may come before this validator has made its block final.
+    let nobody =
+        tidewater_client::BalanceQuery::latest(tidewater_protocol::WalletId::NOBODY, Currency::USD);
+    validator.balance(nobody).await.unwrap();
     assert!(ask(list, bob.id(), positions[1], &[1]).await.is_err());
 }
 
