@@ -170,19 +170,13 @@ impl Feed<'_> {
                 self.payer.client.add_holds(endings).await?;
                 continue;
             }
-            let unfiled = reading
-                .records
-                .par_iter()
-                .with_min_len(RECORDS_FOR_A_CORE)
-                .filter(|it| it.position >= cursor.next_position);
-            let entries: Vec<_> = unfiled
-                .flat_map_iter(|it| {
-                    MovementRow::all_in(it, &committee, &directory, |wallet| {
-                        watched.includes(wallet, it.position)
-                    })
-                })
-                .map(Encoded::from)
-                .collect();
+            let records = reading.records.par_iter().with_min_len(RECORDS_FOR_A_CORE);
+            let unfiled = records.filter(|it| it.position >= cursor.next_position);
+            let rows_of = |it: &LogRecord| {
+                let is_watched = |wallet: &_| watched.includes(wallet, it.position);
+                MovementRow::all_in(it, &committee, &directory, is_watched)
+            };
+            let entries: Vec<_> = unfiled.flat_map_iter(rows_of).map(Encoded::from).collect();
             drop(watched);
             let has_movements = !entries.is_empty();
             if self.store.file(cursor, end, entries).await? {
