@@ -16,7 +16,7 @@ The second, which has a `TxId`, got `ACSC`. The test ended before it compared ba
 | The wallet was not searched, or the notice was missing. | The bank's own is always first. Nothing is signed without a notice. |
 | Threads shared a parser or a hash. | Parts are immutable, and the gateway has no static state but a cache of patterns. |
 
-We ran only the twins 431 times on four crowded cores, while one or two validators were paused at random, and the whole test RUNS times for each release on two cores. All held.
+We ran only the twins 431 times on four crowded cores, while one or two validators were paused at random, and the whole test 31 times for each release on two cores. All held.
 Rust, and so the connector and `pay-file`, and Python read earlier debits by the same count. None of them looks for twins.
 
 **What changed.** The SDK reads those debits twice: for their keys, and for the gateway's memos. In the failed test, the first reading had that debit. So the second is now given only if it has every key of the first, and otherwise the answer is `PDNG`.
