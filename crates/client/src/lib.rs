@@ -38,7 +38,7 @@ mod submit;
 mod transport;
 mod trust;
 
-pub use book::{Book, Search};
+pub use book::{Book, KeyFilter, Search};
 pub use client::Client;
 pub use config::{ClientConfig, Endpoint};
 pub use durable::sync_name;

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Book, Client, Outbox, OutboxError, ReadError, Survey};
+use tidewater_client::{Book, Client, KeyFilter, Outbox, OutboxError, ReadError, Survey};
 use tidewater_protocol::{Reference, WalletId};
 use tokio::sync::Mutex;
 
@@ -16,6 +16,7 @@ pub(crate) struct OtherBooks {
     wallets: Vec<WalletId>,
     books: Vec<Book>,
     survey: Survey,
+    keys: KeyFilter,
     /// When the last reading of them all began, and how it ended. The calls that wait share the next.
     reading: Mutex<Option<(Instant, Result<(), ReadError>)>>,
 }
@@ -23,7 +24,8 @@ pub(crate) struct OtherBooks {
 impl OtherBooks {
     pub fn new(client: &Client, outbox: &Outbox, wallets: Vec<WalletId>) -> Self {
         let books = wallets.iter().map(|&it| outbox.book(it)).collect();
-        Self { books, survey: client.survey(&wallets), wallets, reading: None.into() }
+        let (survey, keys) = (client.survey(&wallets), KeyFilter::default());
+        Self { books, survey, keys, wallets, reading: None.into() }
     }
 
     pub fn wallets(&self) -> impl Iterator<Item = WalletId> {
@@ -41,6 +43,9 @@ impl OtherBooks {
             return Ok(Vec::new());
         }
         Box::pin(self.read_after(moment)).await?;
+        if !self.keys.may_have(key) {
+            return Ok(Vec::new());
+        }
         let (now, books) = (Instant::now(), self.wallets().zip(&self.books));
         Ok(books.filter(|it| it.0 != payer && !it.1.lacks(key, now)).map(|it| it.0).collect())
     }
@@ -55,7 +60,9 @@ impl OtherBooks {
             };
             if reading.as_ref().is_none_or(is_due) {
                 let began = Instant::now();
-                *reading = Some((began, Book::catch_up_all(&self.books, &self.survey).await));
+                let ending = Book::catch_up_all(&self.books, &self.survey).await;
+                self.keys.fill(&self.books).await;
+                *reading = Some((began, ending));
             }
         }
         reading.as_ref().expect("there has been one").1.clone()

@@ -4,6 +4,7 @@
 //! this module only from the search of the very copy that has that head.
 
 mod copy;
+mod filter;
 mod index;
 mod keeper;
 mod records;
@@ -22,6 +23,7 @@ use tidewater_protocol::{
 };
 
 use self::copy::{Copy, Shelf};
+pub use self::filter::KeyFilter;
 use self::keeper::Keeper;
 pub(crate) use self::keeper::blocking;
 use self::records::Records;

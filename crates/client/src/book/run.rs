@@ -38,7 +38,7 @@ static CACHED_SUMMARIES: AtomicUsize = AtomicUsize::new(0);
 type Key = [u8; KEY_BYTES];
 
 /// What a copy's manifest says of a run.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(super) struct RunName {
     id: u64,
     count: usize,
@@ -121,7 +121,7 @@ impl Run {
         let Some(segment) = last_up_to(&self.first_keys, &key) else { return Ok(None) };
         let page = self.with_summary(segment, |summary| {
             let (filter, first_keys) = summary.split_at(FILTER_BYTES);
-            let (word, bits) = filter_bits(&key);
+            let (word, bits) = filter_bits(&key, FILTER_BYTES / 8);
             let is_possible = u64::from_le_bytes(filter.as_chunks().0[word]) & bits == bits;
             is_possible.then(|| last_up_to(first_keys.as_chunks().0, &key))?
         })?;
@@ -216,7 +216,7 @@ fn write(
 /// The places of pages that the last segment lacks have the highest key.
 fn summary_of(segment: &[BookEntry]) -> Vec<u8> {
     let mut filter = [0_u64; FILTER_BYTES / 8];
-    for (word, bits) in segment.iter().map(|it| filter_bits(&key_of(it))) {
+    for (word, bits) in segment.iter().map(|it| filter_bits(&key_of(it), FILTER_BYTES / 8)) {
         filter[word] |= bits;
     }
     let mut summary = Vec::from_iter(filter.into_iter().flat_map(u64::to_le_bytes));
@@ -226,10 +226,10 @@ fn summary_of(segment: &[BookEntry]) -> Vec<u8> {
 }
 
 /// Five bits in one word, so that a test reads one cache line.
-fn filter_bits(key: &Key) -> (usize, u64) {
+pub(super) fn filter_bits(key: &Key, words: usize) -> (usize, u64) {
     let hash = XxHash3_64::oneshot(key);
     let bits = (0..5).fold(0, |bits, step| bits | 1 << (hash >> (6 * step) & 63));
-    ((hash >> 32) as usize % (FILTER_BYTES / 8), bits)
+    ((hash >> 32) as usize % words, bits)
 }
 
 /// The size of the summaries and the pages of a run's first `count` entries.
