@@ -99,6 +99,8 @@ impl Feed<'_> {
                 (end, watched) = (cursor.next_position, None);
                 readings = self.readings_from(end);
             }
+            // Nothing need wait until so many records are freed.
+            rayon::spawn(|| drop(reading));
         }
     }
 

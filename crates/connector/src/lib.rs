@@ -130,16 +130,20 @@ impl Connector {
             webhook.map(|it| it.deliver(store, condition, filed).boxed()),
             self.low_balances.as_ref().map(|it| it.watch(payer, condition).boxed()),
             self.releases_holds.then(|| expired_holds::release(payer, store).boxed()),
-            self.keep.map(|it| store.prune(it, webhook.map(Webhook::name), &payer.client).boxed()),
             payer.exchange.clone().map(|it| it.reread().boxed()),
             Some(lag::watch(&payer.client, store, condition).boxed()),
             store.is_sqlite.then(|| store.copy_log_back().boxed()),
             Some(store.refile(&payer.client).boxed()),
         ];
-        // Verifying old pages must not hold up the feed.
+        // Verifying old pages, and pruning, must not hold up the feed.
         let (watchlist, payer) = (self.watchlist.clone(), self.payer.clone());
-        let mut rechecking = JoinSet::new();
-        rechecking.spawn(async move { watchlist.recheck(&payer).await });
+        let mut aside = JoinSet::new();
+        aside.spawn(async move { watchlist.recheck(&payer).await });
+        if let Some(age) = self.keep {
+            let (store, client) = (store.clone(), self.payer.client.clone());
+            let webhook = webhook.map(Webhook::name);
+            aside.spawn(async move { store.prune(age, webhook, &client).await });
+        }
         tokio::select! {
             error = feed.follow() => Stopped::Forbidden(error),
             never = server.serve(port, routes) => match never {},

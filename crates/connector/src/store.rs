@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use serde::de::DeserializeOwned;
-use sqlx::{AssertSqlSafe, Row, query, query_as, query_scalar};
+use sqlx::{AssertSqlSafe, Row, query, query_scalar};
 use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, Reference, WalletId};
 
@@ -168,16 +168,25 @@ impl Store {
         let mut terms: Vec<_> =
             columns.iter().zip(3..).map(|(it, at)| format!(" AND {it} = ${at}")).collect();
         terms.extend(filter.reference.map(|_| IN_ANY_SPAN.into()));
+        // The driver takes longer over each row than the database does, so they come as the lines of one.
         let text = format!(
-            "SELECT number, json FROM movements WHERE number > $1{} \
+            "SELECT COALESCE(string_agg(number || ' ' || json, '\n'), '') FROM (\
+            SELECT number, json FROM movements WHERE number > $1{} \
             AND number <= {NUMBERS_PER_POSITION} * (SELECT next_position FROM feed GROUP BY only_row) \
-            GROUP BY number ORDER BY number LIMIT $2",
+            GROUP BY number ORDER BY number LIMIT $2) AS page",
             terms.concat()
         );
-        let select = query_as(AssertSqlSafe(text)).bind(filter.after).bind(limit as i64);
+        let select = query(AssertSqlSafe(text)).bind(filter.after).bind(limit as i64);
         let select = values.into_iter().fold(select, |select, value| select.bind(value));
-        let rows: Vec<(i64, String)> = select.fetch_all(&self.readers).in_time().await?;
-        rows.into_iter().map(|(number, json)| Ok((number, all_in(&json)?))).collect()
+        let lines = select.fetch_one(&self.readers).in_time().await?;
+        let entry = |line: &str| {
+            let (number, json) = line.split_once(' ').unwrap_or_default();
+            Ok((number.parse().map_err(sqlx::Error::decode)?, all_in(json)?))
+        };
+        let mut entries: Vec<(i64, _)> =
+            lines.try_get::<&str, _>(0)?.lines().map(entry).collect::<sqlx::Result<_>>()?;
+        entries.sort_by_key(|it| it.0);
+        Ok(entries)
     }
 }
 
