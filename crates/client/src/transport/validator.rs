@@ -16,9 +16,9 @@ use tidewater_protocol::{
 };
 use tidewater_rpc::{
     Answer, BalanceAnswer, BalanceQuery, BlockPage, BookAnswer, BookEntriesQuery, BookPage,
-    BookQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, NodeStatus, Pages, PagesQuery,
-    RecordsQuery, Replies, SettingsAnswer, SettingsQuery, StatementPage, StatementQuery,
-    SurveyAnswer, SurveyQuery, Surveyed, proto,
+    BookQuery, HoldAnswer, HoldQuery, LogQuery, LogRecord, Lookup, MAX_PAGE_RECORDS, NodeStatus,
+    Pages, PagesQuery, RecordsQuery, Replies, SettingsAnswer, SettingsQuery, StatementPage,
+    StatementQuery, SurveyAnswer, SurveyQuery, Surveyed, proto,
 };
 use tonic::Streaming;
 
@@ -216,7 +216,7 @@ impl Validator {
     /// The first few of these pages. It verifies the records, but not which statements they are on.
     pub async fn pages(&self, list: Digest, query: PagesQuery) -> Result<Pages, ReadError> {
         let asked = [query.statements.len(), query.books.len()];
-        let limit = query.statements.iter().map(|it| it.limit).sum();
+        let limit = query.statements.iter().map(|it| it.limit.min(MAX_PAGE_RECORDS)).sum();
         let request = self.request_as(&[], (list, query).into());
         let mut pages = Pages::try_from(call!(self.connection, get_pages, request)?)?;
         let given = [pages.next_cursors.len(), pages.books.len()];
