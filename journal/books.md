@@ -52,7 +52,7 @@ The safety argument has two sentences. A head in the window was replaced no late
 | the simulator with `--books`: 460 drawn seeds and 300 wide ones with 4 validators, and 80 with 7 and handovers | no failure. That was before those mends too. After them, 120 wide seeds and 60 drawn ones held |
 | the fuzzers `orders` and `checkpoint`: 3,000,000 and 300,000 seeded mutations, without guidance by coverage | nothing after the first mend |
 | `bench --validators 4 --rate 2000 --seconds 110 --books 0.5` | 220,210 acked, and 2,141 rejected. About 2,200 were repeats |
-| `scripts/independent-check`, with all three SDKs on books | every promise held, with 4,441 claims entered, and again after the mends. Its rules for books have the same authors as the ledger's |
+| `scripts/campaigns/independent-check`, with all three SDKs on books | every promise held, with 4,441 claims entered, and again after the mends. Its rules for books have the same authors as the ledger's |
 | six planted bugs in B4, B5, B6 and the undo | each is caught |
 
 The test clients need no copy of a book. Each claims a key with a head from before that key's first use, which is always an honest search. So any key that is used twice is the ledger's fault.

@@ -19,7 +19,7 @@ Smaller things, which we left:
 
 - While two of four clocks are stopped, every `/ready` says only `starting`.
 - A bank's own index called `movements_by_wallet` keeps the connector from making its own. An SQLite file without tables is adopted, although it has another `application_id`.
-- `scripts/upgrade-check localnet --commit eaedd3b` fails, since it expects a second handover that only `members` makes. Without that one renewal, all its checks pass.
+- `scripts/compatibility/upgrade-check localnet --commit eaedd3b` fails, since it expects a second handover that only `members` makes. Without that one renewal, all its checks pass.
 
 ## What held
 
@@ -40,7 +40,7 @@ Smaller things, which we left:
 | Foreign tables, views, sequences and types, also along the search path | 18 databases | No row or definition of theirs changed. Three PostgreSQL databases of the old releases opened, and gave their old answers. |
 | Mixed committees with 5a038357 (twice) and b1e7e849, two of them coded: kills, pauses, wipes, rebuilds, clocks, amendments, new keys, and then the raise | 96 checks, 5,695 receipts | No fork, and no wait of over 2.1 s. A claim was refused in version 6. |
 | A pending amendment or change of keys of b1e7e849; losses that an old release had accepted | 4 and 4 | The raise went through, and no undone receipt was given. |
-| `scripts/upgrade-check`, every way, from all four releases | 8 | Seven passed, and the eighth as above. |
+| `scripts/compatibility/upgrade-check`, every way, from all four releases | 8 | Seven passed, and the eighth as above. |
 | Fresh simulator seeds | 150 with clock jumps, 80 recovering | None failed. |
 
 Two of our own checks raised false alarms. One counted payments from before an outage as paid after it. The other expected a member with a wrong clock to be ready. We corrected both, and ran them again.
@@ -60,7 +60,7 @@ Two of our own checks raised false alarms. One counted payments from before an o
 | The independent check | It no longer counts an order that lost a race in a book as a payment, since that moves nothing. One tampering now picks an applied entry, which it needs. By their diffs, both checkers' replays keep the old rules, and add those of books. |
 | `Submission::has_expired`, and the marks of hosts-1 | The first feeds only reports, and no check. The marks are on new runs, and a control without the third down must pass. |
 | The new tests in `lookout.rs` | Additions only. One test has moved there from `taking_up.rs`, with another set-up and the same limits. |
-| `scripts/upgrade-check` | As strict, and it gains three assertions. From b1e7e849 it demands the pause that G18 causes. |
+| `scripts/compatibility/upgrade-check` | As strict, and it gains three assertions. From b1e7e849 it demands the pause that G18 causes. |
 | Six deleted tests of upgrades | They needed samples of builds that were never released. Gaps in a conversion are still tested with format 4. The test of a late archive has moved to that format, and no longer renews receipts. |
 | The limit on reads in `old_statements.rs` | Lowered from 25 to 2, since a record costs a sixteenth. The client goes about as far over it. |
 

@@ -80,7 +80,7 @@ Four validators shared one vCPU of a very busy machine, on the reference network
 
 The light client's limit is 2.5 s. We have no p99 of what was accepted. One pair of runs at 80,000 gave 16,800 without our first changes and 13,600 with them, but the executor's cost rose as much, so that may be the host.
 
-`scripts/overload` **missed its goodput** on that network, with 75%, and held all else. The core was full throughout, and carried 13,000 a second while the offer lasted and 24,000 just after. We did not find out why.
+`scripts/campaigns/overload` **missed its goodput** on that network, with 75%, and held all else. The core was full throughout, and carried 13,000 a second while the offer lasted and 24,000 just after. We did not find out why.
 It held on 48063309 without the network's delays. We did not run either build the other way.
 
 ## Memory

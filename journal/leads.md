@@ -8,7 +8,7 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
   Nor did any start in 150 simulated seeds with sudden power losses and full disks find signed results beyond a missing batch, which is what the audit goes by.
 - By reading, a record of a loss that b1e7e849 wrote has no date, so a restored folder does not take its archive up by itself (tally-1). `accept-loss` does.
 - A folder that is restored from before a loss, and starts while its signer is away, can take up a later archive and then be refused by H12. A wipe mends that.
-- The simulator's recovering seeds found two halts in the new take-up, the second after 700 seeds. Seeds 5000 to 5599 found none. Run many more: `scripts/simulator-campaign --only recovering`.
+- The simulator's recovering seeds found two halts in the new take-up, the second after 700 seeds. Seeds 5000 to 5599 found none. Run many more: `scripts/campaigns/simulator-campaign --only recovering`.
 - Fetching batches fills a link of under 16 MB/s with second copies, as fetching state did ([known-25](bugs/known-25-a-join-that-is-too-slow.md)). In the simulator, a member with 6 MB/s joined under a log of 4 MB/s, but caught up only once the load had ended.
 - `leaders-stretch-patience` among seven passes its limit of 3 s in 2 to 5 seeds of 40. The tests run only two.
 - By reading, a member that has made no commit since an accepted loss still takes an undone certificate ([elected-1](bugs/elected-1-an-election-on-an-undone-branch.md)). It may then stand still until the loss is accepted again.

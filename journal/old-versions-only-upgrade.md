@@ -52,7 +52,7 @@ We weighed never executing any epoch of version 1 from peers. But only early epo
 
 ## Measured
 
-`scripts/upgrade-check` with the real releases, at 2,000 transfers a second, on three cores of a busy machine. In every run, all receipts, balances, the statement, the outbox and four audits agreed.
+`scripts/compatibility/upgrade-check` with the real releases, at 2,000 transfers a second, on three cores of a busy machine. In every run, all receipts, balances, the statement, the outbox and four audits agreed.
 
 | way | from | entries in the log | also |
 |---|---|--:|---|

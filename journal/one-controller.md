@@ -89,7 +89,7 @@ In that seed the three small machines carried 57, 18.5 and 8.3, against 28, 8.2 
 | `--rate 40000` | 2,503; 3,942; 3,130 | 5,878; 8,587; **517** | 3,031; 716; 5,611 | 0; 0; 593 |
 
 In the third pair the machine's host withheld CPU: 48 s from the old run, and 226 s from the new. So that pair is no comparison, but it shows that such starvation still ends in a collapse.
-`scripts/overload` ran once. It missed only "a true capacity": its goodput was 130% of the capacity that it had measured. So known-33 keeps its mark.
+`scripts/campaigns/overload` ran once. It missed only "a true capacity": its goodput was 130% of the capacity that it had measured. So known-33 keeps its mark.
 We made none of the runs with 100 processes, so campaign-1, -4, -40 and -41 keep theirs, with no new trace.
 
 **Real hosts have not shown the gain, and one run was worse.** 31 shared hosts ran a build from just before 9852d122, with ten killed and busy loops on three. Other tenants took different amounts in each run.

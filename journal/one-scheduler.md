@@ -5,7 +5,7 @@
 Five mechanisms decided who got the CPU: four levels of niceness, two pools of workers, a thread that looked ten times a second for late checks, shares for reads and refusals that it switched on, and admission's own backpressure.
 They disagreed. New clients' checks ran above peers' batches, so work that the network had paid for waited behind work that it had not. No read waited over 2 s, so enough connections got past any share ([campaign-5](bugs/campaign-5-lookups-after-an-outage.md)).
 
-We had no repeatable run of that, so we first wrote `scripts/read-floods`. It showed more than we expected: pages of the log stopped four in ten payments for good.
+We had no repeatable run of that, so we first wrote `scripts/campaigns/read-floods`. It showed more than we expected: pages of the log stopped four in ten payments for good.
 
 ## Options
 
@@ -18,7 +18,7 @@ Execution keeps its own thread, and holds no core in the schedule. It can wait f
 
 ## Results
 
-Four validators share one vCPU of a Xeon with IFMA, and take 5,000 transfers a second: `scripts/read-floods 5000 --validators 4 --wallets 20000`. The host was busy, so the calm p99 varies by a factor of two.
+Four validators share one vCPU of a Xeon with IFMA, and take 5,000 transfers a second: `scripts/campaigns/read-floods 5000 --validators 4 --wallets 20000`. The host was busy, so the calm p99 varies by a factor of two.
 "Before" is 20898a6b with the lab's floods. The first two columns ran in turn, and both have the old flow control, so they show the scheduler by itself. The last also has credit. Each figure is one run.
 
 | p99 in ms | before | the scheduler | and the ceiling | reads a second: before, last |

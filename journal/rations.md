@@ -8,7 +8,7 @@ With 100 processes on 32 vCPUs at 8,000 a second, `replay` acked 97.8% and `junk
 wait under `flood-within-cap` was 13 s. The caps allow 166 MB and 2,000 batches a second, and that machine carries about
 14 MB or, beside this load, 100 batches.
 
-    NETWORK= scripts/fault-campaign FOLDER 100 8000 replay junk-parcels flood-within-cap
+    NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000 replay junk-parcels flood-within-cap
 
 We had blamed the replayers' 82 tiny batches a second. A line printed at each sealing showed as many again from
 *honest* authors: a replayer also sends an old parcel to everyone, and each of 67 helpers made a batch for it.

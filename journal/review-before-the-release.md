@@ -9,7 +9,7 @@ We compared each with 0ee91255.
 | the node's `forgetting.rs` | Two tests of a mark's time of birth became `s8_no_local_mark_hides_a_restore`. | **Weaker.** It had lost the backup from after a clean stop, and the founding mark beside an old folder. Both cases are back, and pass. Its wipe now takes the archive too, which is stricter. |
 | the simulator's `forgetting.rs` | The case of old disks moved to another test, and epochs-1 lost its mark. | Stricter. The plan, the seeds and the assertions are the same. |
 | `real_processes.rs` | A cut every 300 ms replaced a snapshot every 8 MB. Two tests are new. | As strict. The wipe, the load and the assertions are the same, and the validator must still log that it joins. |
-| `scripts/simulator-campaign` | It gained the situation `scatter`. | Stricter. |
+| `scripts/campaigns/simulator-campaign` | It gained the situation `scatter`. | Stricter. |
 | `samples/0.1/messages.txt` | It was written anew. | As strict for version 3 and later: since 48063309 it has only gained lines, and the test still demands a sample of every kind. Version 1's messages are no longer pinned, since no build votes in both. Its stored network and receipts are unchanged. |
 
 One attack on the old mark has no test, because it now succeeds: a copy from between `accept-loss` and the next start, of a validator without a signer, restored within the hour. The manual states that limit.

@@ -26,7 +26,7 @@ The reviewer wrote none of those changes. One restored check found a bug at once
 | known-47: "keeps a wrong time" | Looser only for a validator that hears no quorum, which T2 forbids to believe its clock. Blocks' dates are now judged after an outage too ([record-1](bugs/record-1-one-slow-clock-dates-payments-back.md)). |
 | known-47: a handover's results root | The field was new, so nothing that was checked is lost. The simulator computes it from all blocks. On real processes, the independent check follows old receipts' paths to it. |
 | known-47: no joins in the node's tests | A join ends by restarting a process, which that harness lacks. No assertion changed. Tests of joins set their own lead, and the lab's processes join. |
-| known-48: version 1's messages | This build never votes in version 1, so it has no code for them to pin. `scripts/upgrade-check` runs the real old program. |
+| known-48: version 1's messages | This build never votes in version 1, so it has no code for them to pin. `scripts/compatibility/upgrade-check` runs the real old program. |
 | the late threads' seeds (08f866e5) | The same 16 seeds and scenarios must have no violation. A panic in any thread fails the scope. |
 
 ## A check that was wrong

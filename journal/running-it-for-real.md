@@ -6,7 +6,7 @@ without a measurement.
 
 ## The unit
 
-Our test machines have no systemd of their own, so [`scripts/test-service`](../scripts/test-service) boots one in
+Our test machines have no systemd of their own, so [`scripts/ci/test-service`](../scripts/ci/test-service) boots one in
 namespaces, on a throwaway copy of the machine, and runs the commands of the operator's guide there. The
 sandboxing worked at the first try. Writing the test showed two other faults:
 

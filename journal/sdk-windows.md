@@ -46,7 +46,7 @@ One story got worse. When the 33 best-liked validators turn censor, the slowest 
   as many (27b43c5). Counting sendings by kind, most came in the first seconds. A validator that had earned one receipt and
   not yet refused was handed the whole backlog. Our first guess had been the tripling, which was a small part. 3981111 curbs both.
 
-Sixteen validators on six cores, offered 91,000 a second for 10 s with deadlines of 8 s, as in the last step of `scripts/overload`.
+Sixteen validators on six cores, offered 91,000 a second for 10 s with deadlines of 8 s, as in the last step of `scripts/campaigns/overload`.
 Runs with the same number were side by side (reports: `git show 77cd891:results/sdk`):
 
 | run | | receipts a second in the burst | acked | refusals |

@@ -58,7 +58,7 @@ Hiding them would protect nobody, since any spreadsheet adds a column, and it wo
 
 ## Speed
 
-`scripts/bench-interfaces`, three runs of each in turn, with release builds. Four validators, the client and its database shared four cores of a very busy machine, and their files were in memory.
+`scripts/bench/bench-interfaces`, three runs of each in turn, with release builds. Four validators, the client and its database shared four cores of a very busy machine, and their files were in memory.
 
 | 100,000 payments | 5a038357, a second | µs of CPU each | books, a second | µs of CPU each |
 |---|--:|--:|--:|--:|

@@ -60,7 +60,7 @@ Nothing made gateways agree on that wallet, which was [books-16](bugs/books-16-g
 
 ## Figures
 
-`scripts/bench-interfaces`, on four cores of a quiet machine that also ran four validators. The two builds ran in turn, three times. Each message of the gateway has one `EndToEndId` and amount throughout.
+`scripts/bench/bench-interfaces`, on four cores of a quiet machine that also ran four validators. The two builds ran in turn, three times. Each message of the gateway has one `EndToEndId` and amount throughout.
 
 | | 5a038357 | on books |
 |---|---|---|

@@ -39,7 +39,7 @@ The connector and `pay-file` use the same loop, so Rust has it once. The client 
 | with shared groups (kept) | 35,500 to 49,000 | 25 to 29 µs | 61 to 94%, median 67% |
 | the same, with a task for each payment | 42,400 to 52,100 | 31 to 35 µs | 61 to 96%, median 79% |
 
-**So the target of 80% is missed.** Two more series of the kept version had medians of 69% and 70%, and `scripts/bench-interfaces` gave 59, 68 and 59%.
+**So the target of 80% is missed.** Two more series of the kept version had medians of 69% and 70%, and `scripts/bench/bench-interfaces` gave 59, 68 and 59%.
 
 The search costs about 1% of the time. What was slow was submitting one by one: each transfer had its own channel, its own message to the driver, and its own open and close of `sent-ids`.
 Those are now gathered for 1 ms, but a lone one goes at once. `Client::submit` gains that too. The rest is a future of 2.8 kB and about twenty allocations for each payment, on the thread that also signs.

@@ -46,7 +46,7 @@ All that we kept ran against a4ad8b87 in turn, on a very busy machine with IFMA,
 
 The pace acts only in the first row, and the SDK's turns only in the second.
 
-`scripts/overload` over the reference round trips, on C and with the short horizon: four validators on one vCPU had a goodput of 95% and left nothing unanswered. Sixteen on two vCPUs had **86%**, and 0.4% unanswered.
+`scripts/campaigns/overload` over the reference round trips, on C and with the short horizon: four validators on one vCPU had a goodput of 95% and left nothing unanswered. Sixteen on two vCPUs had **86%**, and 0.4% unanswered.
 **Both missed "normal latency",** after 14 and 15 s: their base loads were 66% and 138% of what that slow machine carried.
 On a shared machine the four had 59%. There the executor's cost for a transfer swung between 0.5 and 0.9 µs from step to step, and throughput with it. That may be all that the [75%](goodput.md) was.
 We did not measure the light client again. The lab's clients share one address, so a validator takes them for one client, and D1's reserve cannot favour the light one. That is by reading.
@@ -85,5 +85,5 @@ So 4,096 needs ids and claims on disk, and also smaller frames, and less for eac
 
 ## Marks
 
-Two marks of `scripts/fault-campaign` excused a gap of any length. `handovers-liars` with 100 validators may now have 15 s (seen: 12.7), and `overload` under 20 s (seen: 15.1).
+Two marks of `scripts/campaigns/fault-campaign` excused a gap of any length. `handovers-liars` with 100 validators may now have 15 s (seen: 12.7), and `overload` under 20 s (seen: 15.1).
 The test of limits-17 would have called the bug gone once the mean of eight seeds held, even if the one seed of 0ee91255 did not. Now all eight must hold.

@@ -11,4 +11,4 @@ Holds and policies are new rules of execution, so they need a new protocol versi
 We built only the third. Its cost is that nothing on which validators agree could change for version 3. That is one reason why [old statements](old-history.md) use signposts outside the chunks.
 
 A network that 48063309 wrote is in `samples/old`. Its test wipes one member, runs the rest unchanged, raises the version and audits every cut.
-`scripts/upgrade-check rolling` mixes both programs under load. In its first run all of 410,600 receipts held.
+`scripts/compatibility/upgrade-check rolling` mixes both programs under load. In its first run all of 410,600 receipts held.

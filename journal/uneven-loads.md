@@ -1,7 +1,7 @@
 # Uneven loads that we had not tried
 
 The table of targets has one burst and one set of unequal banks. Real traffic will be uneven in other ways, and faults will come on top.
-So we wrote more shapes (`scripts/uneven-load`), and taught the simulator to send a trace. Every bank in them sends first to its own validator.
+So we wrote more shapes (`scripts/bench/uneven-load`), and taught the simulator to send a trace. Every bank in them sends first to its own validator.
 
 All runs have 100 simulated hosts, 150,000 transfers a second and 12 s of load, of which 2 s are warm-up. Faults begin at second 4.
 Each figure is one run with seed 0, in ms, unless it says otherwise. None of the changes had run on real hosts when this was written.

@@ -39,7 +39,7 @@ It puts that block on the highest certified one in any voting log, and not on th
 
 ## Under load
 
-`scripts/upgrade-check`, four validators and the clients on four shared cores, one run each:
+`scripts/compatibility/upgrade-check`, four validators and the clients on four shared cores, one run each:
 
 | way | old build | receipts checked | pause |
 |---|---|--:|--:|

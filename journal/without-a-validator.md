@@ -32,7 +32,7 @@ We weighed these, and built none:
 
 ## Speed
 
-`scripts/bench-own-wallets`, with release builds. Four validators and the connector shared three cores of a machine whose load was 108 to 262. There are only one or two runs of each, so these are rough lower bounds.
+`scripts/bench/bench-own-wallets`, with release builds. Four validators and the connector shared three cores of a machine whose load was 108 to 262. There are only one or two runs of each, so these are rough lower bounds.
 The feed ran beside the payments. A stranger has its real limits.
 
 | wallets, access | payments | one call, ms | paid a second | the feed ended later by, s | backlog a second |

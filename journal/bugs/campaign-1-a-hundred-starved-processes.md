@@ -1,8 +1,8 @@
 # campaign-1: six fault runs with 100 processes failed, and two are still marked
 
-Open. `handovers-liars` and `replay` are marked as expected to fail in `scripts/fault-campaign`.
+Open. `handovers-liars` and `replay` are marked as expected to fail in `scripts/campaigns/fault-campaign`.
 
-**How it showed.** `NETWORK= scripts/fault-campaign FOLDER 100 8000 NAME` at eaedd3b, once each, on an EPYC with 32 vCPUs. The host took up to 13 of them away at times.
+**How it showed.** `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000 NAME` at eaedd3b, once each, on an EPYC with 32 vCPUs. The host took up to 13 of them away at times.
 
 | run | acked | longest gap | for one client | verdict | at 25dc094 |
 |---|--:|--:|--:|---|---|

@@ -15,7 +15,7 @@ Our guess is that connections were dialled again while the old ones still held b
 **Forced.** Four validators with a limit of 52 open files end in the same way. By reading there was a worse way too: if the last file went to a caller's socket, the relay could not dial the callee, and closed the call in silence. A run would blame the validators for that.
 
 **Second fix.** A relay takes a call only if its limit has room for both sockets, and 64 files besides. Otherwise it ends the run with status 2, and gives the limit and the number of calls that are open to each validator.
-`scripts/fault-campaign` puts that line in its table. Such a run has no verdict, on purpose: to drop or delay a call would be a fault that nobody planned.
+`scripts/campaigns/fault-campaign` puts that line in its table. Such a run has no verdict, on purpose: to drop or delay a call would be a fault that nobody planned.
 
 **Tests.** `a_relay_without_room_for_a_call_ends_the_run_and_says_who_was_called` runs under a limit of 96, where the old relay counted nothing and went on. `a_call_has_room_for_two_sockets_until_it_ends` checks the count.
 

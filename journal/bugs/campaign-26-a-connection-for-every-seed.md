@@ -1,6 +1,6 @@
 # campaign-26: a hundred clients in one process ran out of open files
 
-**How it showed.** `NETWORK= scripts/fault-campaign FOLDER 100 8000 handovers-crashes` at 2545af0 ended with `Too many open files`, about 5 s after its first handover. The limit was 20,000.
+**How it showed.** `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000 handovers-crashes` at 2545af0 ended with `Too many open files`, about 5 s after its first handover. The limit was 20,000.
 
 **Cause.** Since [epochs-66](epochs-66-only-the-first-client-compared.md), each client asks every outgoing member and every seed after a handover (K6). The Rust SDK asked all at once, and kept its connection to each seed for good.
 The lab plays 100 clients in one process, each with 100 members and 100 seeds, so they wanted 20,000 sockets and more. `replace-all` held, probably because it has no relays, so a seed that is not running refuses at once.

@@ -4,7 +4,7 @@ Open. [The register](register.md) has the commands. The first table is older tha
 
 | failure | last seen | how it is marked |
 |---|---|---|
-| Sixteen processes on two vCPUs kept 80% of their capacity under overload, where we ask for 90%. Over 1% of the transfers got no answer. At bfe73e5 it was 23%, and 55% got none. | 25dc094, bfe73e5 | `overload` in `scripts/fault-campaign`, if the validators had two vCPUs |
+| Sixteen processes on two vCPUs kept 80% of their capacity under overload, where we ask for 90%. Over 1% of the transfers got no answer. At bfe73e5 it was 23%, and 55% got none. | 25dc094, bfe73e5 | `overload` in `scripts/campaigns/fault-campaign`, if the validators had two vCPUs |
 | 300 validators with a quarter of a core each gave no receipt for 49 s after a leader died. | 39da417 | `starved-dead-leader-300`, in the simulator. The cause that we found is mended. |
 | Six runs with 100 processes collapsed, probably because the machine had become slow. | 489cae7 | At 25dc094 four held, and the other two are part of [campaign-1](campaign-1-a-hundred-starved-processes.md). |
 | With 100 validators, `third-returns` had a p99 of 1.97, 2.05 and 2.01 s in three seeds, where we ask for 2 s. | before eaedd3b | As campaign-22. |
@@ -29,7 +29,7 @@ A simulated host also runs its tunnel, its kernel and a client, so a validator g
 | half a core | 5,000 | yes | 7.2 | 21 / 44 | the same |
 
 So the halt of 49 s did not come back. But hosts of half a core fall behind even before the leader dies, at the longest batch interval that genesis allows.
-The last row is `starved-dead-leader-300` in `scripts/simulator-campaign run FOLDER --long`, and is expected to fail.
+The last row is `starved-dead-leader-300` in `scripts/campaigns/simulator-campaign run FOLDER --long`, and is expected to fail.
 
 **The 23% may be the machine's.** In that run the easy load already took 3 s and more before the overload began, while other work ran beside it. We made the same burst once at c98d9fbf, with the validators ahead of all other work on their two vCPUs.
 It acked about 7,000 a second during the overload, and left 30% unanswered. [The cause of that, and a rule against it](limits-16-overload.md#the-collapse-on-real-processes-mended-in-part), are with limits-16.
@@ -46,7 +46,7 @@ We tried no further fix, and the run is marked. The campaign called it "DID NOT 
 
 ## Review of the simulator's marks
 
-A seed reports only its first finding. A fork, lost data, a wrong answer and a gap of over 10 s are all judged before any single wait or figure, so none of the five marks in `scripts/simulator-campaign` could hide those.
+A seed reports only its first finding. A fork, lost data, a wrong answer and a gap of over 10 s are all judged before any single wait or figure, so none of the five marks in `scripts/campaigns/simulator-campaign` could hide those.
 But this mark and that of limits-21 excused any wait at all, and any number of transfers without a receipt. The lab also says nothing of a fault that never took effect, once a seed has failed.
 A mark can now set limits on other figures, excuses only P6, and demands that each fault took effect. The script's examples test that.
 This one allows a p99 of under 55 s, and under 1% without a receipt. At 9a790e52 seed 0 had 43 s, all was acked, and the longest gap was 7.2 s.

@@ -28,7 +28,7 @@ A validator that was blamed falsely now gets transfers only if it is preferred, 
 
 We left the copies out: 33 clients would send them at once, just where the machine has no CPU to spare. We also tried trusting probed validators with 1,024 repeats, but the model does not show the loss that this would prevent. A trace of real attempts is the next step.
 
-**Mark.** `replay` with 100 in `scripts/fault-campaign`, down to 97.9% and up to 10 s. We did not widen it, so the last two runs fail the campaign.
+**Mark.** `replay` with 100 in `scripts/campaigns/fault-campaign`, down to 97.9% and up to 10 s. We did not widen it, so the last two runs fail the campaign.
 
 ## In the simulator
 

@@ -14,4 +14,4 @@ A starved host takes its usual short waits for a queue. It measures its capacity
 In the simulator, a batch still takes 0.5 s to be ordered and 0.4 s to be committed, because every statement and vote must cross a host whose cores are taken half of the time. That leaves little of 1.5 s for the tail.
 
 **Tests.** `the_load_is_carried_in_time_with_a_third_down_and_three_starved_survivors` has 13 validators at 120,000 a second, and has lost its mark.
-`starved-third-down-31` in `scripts/simulator-campaign` keeps one, for the seeds that miss 1.5 s, and only up to 3 s. [The baseline](../starved-hosts.md) has the figures from before.
+`starved-third-down-31` in `scripts/campaigns/simulator-campaign` keeps one, for the seeds that miss 1.5 s, and only up to 3 s. [The baseline](../starved-hosts.md) has the figures from before.

@@ -30,8 +30,8 @@ It missed only "a true capacity": its goodput was 126% of what it had measured. 
 **Cost.** Under overload, waits grow by the pace, and short deadlines are refused sooner. Two runs got worse with the first version, whose margin had no cap, among other changes. Undoing the fix helps neither in the simulator: see [campaign-41](campaign-41-replays-among-100.md) and [limits-55](limits-55-probes-from-all-to-all.md).
 `replay` with 100 processes left 3,547 without a receipt in place of 115. In seed 22000000 of `starved-liars-100`, 24% expired in place of 13%.
 
-**Mark.** `overload` with 16 in `scripts/fault-campaign`, for that verdict and about those figures. It does not apply on 2.1 cores or fewer, where campaign-4's mark stands as it was.
+**Mark.** `overload` with 16 in `scripts/campaigns/fault-campaign`, for that verdict and about those figures. It does not apply on 2.1 cores or fewer, where campaign-4's mark stands as it was.
 It stays until the run has held several times on an idle machine.
 
 **Since [one controller](../one-controller.md),** blocks follow the quorum's delay, and not the leader's own. Two runs of the burst then acked 41 and 64% more than the older code in turn, and answered every transfer. A third collapsed while the machine's host withheld CPU.
-One run of `scripts/overload` missed only "a true capacity", so the mark stays.
+One run of `scripts/campaigns/overload` missed only "a true capacity", so the mark stays.

@@ -2,7 +2,7 @@
 
 **Who found it.** A review of the fault tests, when the known bugs were listed.
 
-**How it showed.** `scripts/independent-check` sent no hold, policy or group key, and never coded history. The verdicts on those came from a checker that nobody else could run.
+**How it showed.** `scripts/campaigns/independent-check` sent no hold, policy or group key, and never coded history. The verdicts on those came from a checker that nobody else could run.
 
 **The cause.** Tests from outside extended a copy of `lab/outside`, and nobody brought the changes back.
 

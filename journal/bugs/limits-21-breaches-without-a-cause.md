@@ -32,7 +32,7 @@ These are all the runs. Other work shared the CPUs of those on real processes.
 A third of a core is what the old run had for each validator, its client and its relays. Such simulated hosts fall behind even before the liars begin, so this shows that they are too small.
 It does not confirm that the relays caused the old gap, since the simulator has none. We made no fix: [limits-16](limits-16-overload.md) and limits-18 are the small cases of this overload.
 
-**Run.** `starved-liars-100` in `scripts/simulator-campaign run FOLDER --long` is the fourth row, and is expected to fail.
+**Run.** `starved-liars-100` in `scripts/campaigns/simulator-campaign run FOLDER --long` is the fourth row, and is expected to fail.
 
 **Review.** That mark [excused any wait](campaign-4-older-failures.md#review-of-the-simulators-marks). It now allows a p99 of under 60 s, and under 1% without a receipt. At 9a790e52 seed 0 had 50 s, all was acked, and the longest gap was 3.3 s.
 Later up to 24% expired, beyond the mark. That was [limits-55](limits-55-probes-from-all-to-all.md), and is mended.

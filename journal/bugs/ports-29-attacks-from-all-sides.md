@@ -1,6 +1,6 @@
 # ports-29, ports-30, ports-31: what all attackers at once can do
 
-Each limit had its own test, but nobody had measured a validator with all attackers at once. `scripts/siege` now does, and [the results](../../results/memory/README.md#attacks-from-all-sides) are recorded.
+Each limit had its own test, but nobody had measured a validator with all attackers at once. `scripts/campaigns/siege` now does, and [the results](../../results/memory/README.md#attacks-from-all-sides) are recorded.
 The bound held by a wide margin, with the old code too. But the honest client without a token waited 10.9 s, and 18 s in an earlier form of the run. That was [ports-16](ports-16-strangers-share.md).
 
 **Four more attacks** came later: the largest frames on every lane, a liar at its rate cap, a full admin port, and floods of handshakes at the API and the peer port. They found no bug.

@@ -22,6 +22,6 @@ An honest one answers only after a quorum has confirmed its epoch (C9), so the o
 **What no program can prevent.** A quorum that runs the *old* program from images of before the handover has that program's own fork. And a signer that runs twice counts among the f, as always. Step 6 replaces the keys.
 
 **Tests.** `without_signers::s10_second_signers_for_images_from_the_upgrade_give_no_second_receipt` had the mark. `upgrade::s9_no_member_declares_without_a_signer_and_none_gets_a_mark_after_the_handover` is new.
-The stored networks have halted already, so tests give their signers the mark without that question. `scripts/upgrade-check members` takes the whole way with the real old programs.
+The stored networks have halted already, so tests give their signers the mark without that question. `scripts/compatibility/upgrade-check members` takes the whole way with the real old programs.
 
 **Cost.** One more command and one more option. A network that has halted under the former steps needs `accept-loss`. An early network still does, since its build confirms no read.

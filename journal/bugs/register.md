@@ -56,7 +56,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 ## Open: a hundred processes collapsed in six runs of a campaign
 
 - **Symptom:** receipts all but stopped part of the way through [six runs](../../results/faults/100-validators.md#earlier-campaigns), one of which broke P6. Five had held at 5dbe6bc.
-- **Found by:** `NETWORK= scripts/fault-campaign FOLDER 100 8000`, at 489cae7.
+- **Found by:** `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000`, at 489cae7.
 - **Likely cause:** the virtual machine had become slow to provide fresh pages, in which the data is kept. In the failed runs the thread that writes the log took several times its usual CPU.
   In the same hour [5dbe6bc acked only 40%](../../results/faults/failures/junk-parcels-5dbe6bc-slow-machine.json) under `junk-parcels`, where it had acked 98.7%.
   On another machine `all-lose-power` acked everything in three runs of each commit.
@@ -71,7 +71,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   At bfe73e5, on another kind of machine, [goodput was 23%](../../results/faults/failures/overload-on-two-vcpus-bfe73e5.json). A harder overload [broke P6](limits-16-overload.md#on-real-processes), which is mended in part.
   At 2545af0 [goodput was 95%](../../results/faults/failures/overload-on-two-vcpus-2545af0.json), and only the limit on unanswered transfers was missed.
   The other 40 runs of [the campaign with 16 processes](../../results/faults/README.md) held, at 25dc094 and at 3eb698f.
-- **Found by:** `scripts/fault-campaign FOLDER 16 5000 overload` on 8 vCPUs.
+- **Found by:** `scripts/campaigns/fault-campaign FOLDER 16 5000 overload` on 8 vCPUs.
 - **Cause:** the script gives the validators a quarter of the CPUs. The 0.125 cores that each used is all of two vCPUs, and they used that already at 5,000 a second.
   So nothing is left to work off a backlog. The runs that [met the limits](../../results/overload/README.md) gave the validators six or more, and so did [one of 25dc094](../../results/faults/overload.json).
 
@@ -82,7 +82,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   P1 to P7 held in all. Without faults p50 is 2 s, where 77cd891 took 0.5 s.
 - **Cause:** without pooling there are 100 batches a second, and the run without faults uses 28 of the 32 vCPUs. 77cd891 used about 21. Any fault then builds a backlog.
   We have not traced `rotate-keys` and `read-history`, so they may have causes of their own.
-- **Found by:** `NETWORK= scripts/fault-campaign FOLDER 100 8000 flood-within-cap leaders-equivocate rotate-keys read-history`. [The journal](../small-machines.md) has earlier runs and what was tried.
+- **Found by:** `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000 flood-within-cap leaders-equivocate rotate-keys read-history`. [The journal](../small-machines.md) has earlier runs and what was tried.
 - **Since then:** [at ba7a1b5](../../results/faults/100-validators.md#after-the-fixes-at-ba7a1b5), on a Xeon with IFMA, all four held, in one run each. Under `handovers-liars` one client waited 12.3 s. We have not run on an EPYC again.
   [At 2545af0](../../results/faults/100-validators-2545af0.md) those four held again, and `handovers-liars` broke P6 with 10.2 s.
 
@@ -93,7 +93,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   of three such attacks did, but the longest gap was 9.5 s. None gives a wrong answer.
 - **Cause:** mostly, a liar's own clients wait 1.5 s before they try another validator, and then meet the dragging leader. And liars win a third of all elections.
   [The journal](../attacking-the-new-rules.md) has what we tried.
-- **Found by:** `scripts/simulator-campaign run FOLDER --odds` runs these attacks.
+- **Found by:** `scripts/campaigns/simulator-campaign run FOLDER --odds` runs these attacks.
 
 ## Open: with 100 validators, a third that returns misses its limit
 
@@ -108,7 +108,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   On a Xeon, 5dbe6bc had acked 97.8% under `replay`, and 98.7% under `junk-parcels`.
 - **Cause:** the caps in genesis are sized for four cores, and do not shrink on smaller machines. Thirty-three liars who each send 2.5 tiny batches a second
   made five times as many as the honest validators did, and each costs everyone a millisecond. Their junk may fill two thirds of the honest caps, and the honest load is 2% of them.
-- **Found by:** at 5dbe6bc, `NETWORK= scripts/fault-campaign FOLDER 100 8000 replay junk-parcels` ([results](../../results/faults/100-validators.md#earlier-campaigns)).
+- **Found by:** at 5dbe6bc, `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000 replay junk-parcels` ([results](../../results/faults/100-validators.md#earlier-campaigns)).
 - **Tried:** [rationing batches and parcels](../rations.md). All three runs then held, but it harmed honest validators, and we removed it.
 - **Since then:** the rules for small machines [have changed](../small-machines.md), and `junk-parcels` holds. `replay` still failed, and two trial builds acked only 72% and 47%.
   Its batches are small and within the caps, so no rule held them back. [At ba7a1b5](../../results/faults/100-validators.md#after-the-fixes-at-ba7a1b5) one run on a Xeon acked 99.94%, and so held. At 2545af0 one acked 99.76%, and failed.
@@ -360,7 +360,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   work. Clients took that for silence and sent copies, and transfers had their signatures checked, or were
   even batched, when their deadlines had passed or were about to.
 - **Found by:** `tidewater-lab bench --validators 4 --rate 2000 --seconds 28 --deadline-s 8 --burst 5:10:18`,
-  with the validators on one core. `scripts/overload` now judges this.
+  with the validators on one core. `scripts/campaigns/overload` now judges this.
 - **Fix:** a busy door refuses, unchecked, what has waited half a second with more behind it, and what
   has less time left than batches now take. The SDK pays for retries of busy transfers with receipts.
 
@@ -623,7 +623,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** the SDK waited for a validator that had asked for a rest, rather than use one that had taken 16 transfers and
   earned nothing. Honest ones that had been slow once were never tried again. We have no trace of that run: the cause
   fits its counters, and gives the same ending in the SDK's model.
-- **Found by:** `scripts/fault-campaign FOLDER 16 5000 leaders-equivocate` at 5d6d960
+- **Found by:** `scripts/campaigns/fault-campaign FOLDER 16 5000 leaders-equivocate` at 5d6d960
   ([report](../../results/faults/failures/leaders-equivocate.json));
   `liars_that_are_ever_behind_do_not_keep_a_client_from_the_honest_that_once_were_slow` at feedd43.
 - **Fix:** no validator's word keeps a transfer from another (F4). [The journal](../sdk-windows.md) tells more.
@@ -667,7 +667,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 
 - **Symptom:** 82% of capacity where we ask for 90%, in two runs of four on real processes.
 - **Cause:** forwarders looked for their parcels in a batch only after its check, took them back as lost, and had a second's work done twice.
-- **Found by:** `scripts/overload`, at 5dbe6bc.
+- **Found by:** `scripts/campaigns/overload`, at 5dbe6bc.
 - **Fix:** [that and three lesser things](../overload.md#the-onset). `d17_our_own_backlog_of_checks_brings_no_parcel_back`.
   [The runs since](../../results/overload/README.md) have little slack.
 
@@ -1114,7 +1114,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Symptom:** with 100 processes on one machine at 8,000 a second, p50 was 7 s, and validators refused 90,000 times in 14 s.
 - **Cause:** the initial window and the queue were divided by the slowdown, although a slow machine keeps each byte in flight for longer.
   The SDK also took its timeout from the first receipts, which wait for no interval, and so left healthy validators.
-- **Found by:** `NETWORK= scripts/fault-campaign FOLDER 100 8000 no-faults`. The tests are `d4_small_machines_accept` and `f1_a_quick_first_receipt`.
+- **Found by:** `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000 no-faults`. The tests are `d4_small_machines_accept` and `f1_a_quick_first_receipt`.
 - **Fix:** only the uncertified limit is divided ([D4](../../docs/spec/dissemination.md#the-author)), and the SDK's timeout is never under what the intervals explain.
 
 ## A silent helper held a transfer for 16 s on small machines

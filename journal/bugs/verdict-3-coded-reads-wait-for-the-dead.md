@@ -1,6 +1,6 @@
 # verdict-3: coded reads waited 8 s for members that had died
 
-**Found by** `scripts/independent-check --coded`, [once](known-46-the-second-checker.md#what-failed).
+**Found by** `scripts/campaigns/independent-check --coded`, [once](known-46-the-second-checker.md#what-failed).
 
 **How it showed.** From 5 s after two of seven members were killed, two others answered `behind` for 4 s. Twenty plain repeats showed nothing. It came in 2 of 2 once most peers had been paused shortly before.
 

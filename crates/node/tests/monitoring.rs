@@ -18,7 +18,7 @@ use tidewater_testkit::claim_ports;
 
 use crate::harness::{Testnet, wait_until};
 
-const MISSING_TOOL: &str = "Prometheus is needed: run scripts/install-test-tools";
+const MISSING_TOOL: &str = "Prometheus is needed: run scripts/ci/install-test-tools";
 /// These have no series until a peer has misbehaved.
 const RARE_METRICS: [&str; 2] = ["tidewater_evidence", "tidewater_peer_malformed_messages"];
 

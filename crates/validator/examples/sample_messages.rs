@@ -1,4 +1,4 @@
-//! Prints one message of every kind, for `scripts/make-samples`. Each line has a message's kind and
+//! Prints one message of every kind, for `scripts/compatibility/make-samples`. Each line has a message's kind and
 //! its bytes in hexadecimal. The signatures are real, but the messages tell no one story.
 
 use std::sync::Arc;

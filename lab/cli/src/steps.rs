@@ -192,7 +192,7 @@ impl Leaders {
     }
 }
 
-/// For scripts/old-reads: read old history, and print how many records came in how many seconds
+/// For scripts/bench/old-reads: read old history, and print how many records came in how many seconds
 #[derive(Args)]
 pub struct Read {
     #[arg(long)]

@@ -2,7 +2,7 @@
 //!
 //! Each [`Target`] takes any bytes at all, and panics if the code under test panics or gives a
 //! wrong answer. `cargo test` runs a fixed number of seeded [`mutate`]d examples through each;
-//! `scripts/fuzz` runs one under libFuzzer, guided by coverage, for as long as you like.
+//! `scripts/campaigns/fuzz` runs one under libFuzzer, guided by coverage, for as long as you like.
 
 mod cluster;
 mod mutation;

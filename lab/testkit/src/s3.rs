@@ -41,7 +41,7 @@ impl S3Server {
             .stdout(Stdio::null())
             .stderr(Stdio::null())
             .spawn()
-            .expect("SeaweedFS is not installed: run scripts/install-test-tools");
+            .expect("SeaweedFS is not installed: run scripts/ci/install-test-tools");
         let server = Self { process, port };
         let is_up = |_| {
             std::thread::sleep(Duration::from_millis(50));
@@ -80,7 +80,7 @@ fn ports_from(first: u16) -> impl Iterator<Item = (&'static str, u16)> {
     PARTS.into_iter().zip((first..).step_by(2))
 }
 
-/// The copy that `scripts/install-test-tools` made, or else the one on the `PATH`.
+/// The copy that `scripts/ci/install-test-tools` made, or else the one on the `PATH`.
 fn program() -> PathBuf {
     let tools = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/tools");
     let installed = tools.join("seaweedfs/bin/weed");

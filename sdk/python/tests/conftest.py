@@ -43,7 +43,7 @@ class Localnet:
 
     def hsm_key(self, name: str, *options: str) -> Path:
         """A key file whose key is in SoftHSM."""
-        script = [ROOT / "scripts/soft-hsm", self.folder / name, BINARY]
+        script = [ROOT / "scripts/ci/soft-hsm", self.folder / name, BINARY]
         line = subprocess.check_output(script, text=True).strip()
         key = subprocess.check_output(f"{line} --public-key", shell=True, text=True).strip()
         self.run("wallet", "new", f"{name}.key", "--signer", line, "--public-key", key, *options)

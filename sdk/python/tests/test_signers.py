@@ -10,7 +10,8 @@ from tidewater.transfer import is_signature
 
 
 def test_it_is_started_once_and_again_after_it_has_ended(tmp_path):
-    line = subprocess.check_output([ROOT / "scripts/soft-hsm", tmp_path, BINARY], text=True).strip()
+    script = [ROOT / "scripts/ci/soft-hsm", tmp_path, BINARY]
+    line = subprocess.check_output(script, text=True).strip()
     key = subprocess.check_output(f"{line} --public-key", shell=True, text=True).strip()
     starts, file = tmp_path / "starts", tmp_path / "hsm.key"
     line = f"echo >>{starts}; sed -u 3q | {line} --resident"

@@ -1,6 +1,6 @@
 //! A network codes its history, loses a third of its disks and archives, and still has every receipt.
 //!
-//! `scripts/coded-history` runs this with 16 validators and more payments.
+//! `scripts/campaigns/coded-history` runs this with 16 validators and more payments.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -267,7 +267,7 @@ fn another_validators_folder_is_refused_untouched() {
 }
 
 /// What steps 1 and 3 of the upgrade do to a signer. The confirmation that step 3 asks for takes the old
-/// program, so `scripts/upgrade-check` tests that.
+/// program, so `scripts/compatibility/upgrade-check` tests that.
 pub fn mark_signer(folder: &Folder, member: usize) {
     let (settings, signer) =
         (home(folder, member, "node.toml"), folder.path(format!("signer-{member}")));

@@ -15,7 +15,7 @@ static TARGET: LazyLock<&Target> = LazyLock::new(|| {
 });
 
 fn write_examples() {
-    let corpus = PathBuf::from(env::var_os("FUZZ_CORPUS").expect("run this by scripts/fuzz"));
+    let corpus = PathBuf::from(env::var_os("FUZZ_CORPUS").expect("run this by scripts/campaigns/fuzz"));
     for (number, example) in (TARGET.examples)().iter().enumerate() {
         fs::write(corpus.join(format!("example-{number}")), example).expect("a writable corpus");
     }

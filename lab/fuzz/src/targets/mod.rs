@@ -23,7 +23,7 @@ mod texts;
 /// One way into the system.
 #[derive(Clone, Copy)]
 pub struct Target {
-    /// What `scripts/fuzz` calls it.
+    /// What `scripts/campaigns/fuzz` calls it.
     pub name: &'static str,
     /// Sound inputs to start from.
     pub examples: fn() -> Vec<Vec<u8>>,

@@ -97,7 +97,7 @@ public final class Localnet implements AutoCloseable {
 
   /** A key in SoftHSM. The options are for {@code tidewater wallet new}. */
   public Wallet hsmKey(String name, String... options) throws IOException, InterruptedException {
-    String script = ROOT.resolve("scripts/soft-hsm").toString();
+    String script = ROOT.resolve("scripts/ci/soft-hsm").toString();
     String line = run(new ProcessBuilder(script, folder.resolve(name).toString(), BINARY)).strip();
     String key = run(new ProcessBuilder("sh", "-c", line + " --public-key")).strip();
     var command = tidewater("wallet", "new", name + ".key", "--signer", line, "--public-key", key);

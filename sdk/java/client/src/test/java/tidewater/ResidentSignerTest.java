@@ -18,7 +18,7 @@ class ResidentSignerTest {
 
   @Test
   void itIsStartedOnceAndAgainAfterItHasEnded(@TempDir Path folder) throws Exception {
-    String hsm = printed(Localnet.ROOT.resolve("scripts/soft-hsm") + " " + folder + " " + Localnet.ROOT.resolve("target/debug/tidewater"));
+    String hsm = printed(Localnet.ROOT.resolve("scripts/ci/soft-hsm") + " " + folder + " " + Localnet.ROOT.resolve("target/debug/tidewater"));
     String key = printed(hsm + " --public-key");
     Path starts = folder.resolve("starts");
     var file = Json.MAPPER.createObjectNode().put("wallet", key).put("key", key).put("resident", true);

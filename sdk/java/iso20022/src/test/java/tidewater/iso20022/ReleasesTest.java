@@ -18,7 +18,7 @@ import tidewater.Outbox;
 import tidewater.Reference;
 import tidewater.Wallet;
 
-/** What each release's outbox and gateway have answered is answered again. See scripts/make-gateway-samples. */
+/** What each release's outbox and gateway have answered is answered again. See scripts/compatibility/make-gateway-samples. */
 class ReleasesTest extends GatewayFixture {
   /** With these, and the money that the test mints, everything that was rejected could be paid. */
   private static final String WILLING = "17.05\nbank.NEWBMXMM = localnet/wallets/maria.key\noutbox = ";
