@@ -94,7 +94,7 @@ We read the changed tests of the command, the connector, the Rust client and Pyt
 | `a_connector_counts_one_wallets_payment_before_anothers_veto` | It was deleted, though its rule is still there. We put it back, and it passes. |
 | `a_horizon_does_not_hide_a_rivals_receipt_that_the_folder_has_given` | **We found no successor.** By hand, a kept folder kept its answers in all three SDKs. That attack found books-13. |
 | `connector_keys`: links between wallets, and a fee under a rejected key | Weaker, by breaks that the changelog lists. |
-| Java's `norDoRivalsBothPayAnyOtherTwoForms` | **Weaker.** It forbade `RJCT` for a form of a payment in flight, and now expects it: the second limit above. |
+| Java's `rivalsDoNotBothPayAnyTwoFormsOfOnePayment` | **Weaker.** It forbade `RJCT` for a form of a payment in flight, and now expects it: the second limit above. |
 | Java's other changes | As strict. Where two race, the other one now wins, and the sum is checked. |
 
 ## The second attack
@@ -172,7 +172,7 @@ We read each change, and ran none of these tests.
 
 | tests | verdict |
 |---|---|
-| `norDoRivalsBothPayAnyOtherTwoForms` | As strict as at 5a038357 again: one side's six forms are all `PDNG`, and the sum is exact. |
+| `rivalsDoNotBothPayAnyTwoFormsOfOnePayment` | As strict as at 5a038357 again: one side's six forms are all `PDNG`, and the sum is exact. |
 | `whatWasRejectedIsPaidOnlyWithAnIdThatReplacesOneOfItsOwn` | Stricter than the test that it replaces. |
 | Two cases of `GatewayTest`, which now expect `PDNG` for invalid copies | As strict about money, and none may be `ACSC`. A sound conflict must still be `RJCT`. |
 | `ask` in the node's tests, which takes unwitnessed handovers | As strict. Only two tests read handovers through it, each from a lone member. Those that expect 503 use plain HTTP. |

@@ -3,7 +3,7 @@
 ## Found and mended
 
 **1. A rejected transaction was paid later.** A message's first veto chose the currency for all its vetoes. If the message then spent all of that currency, the ledger rejected the later vetoes, though the bank had other money.
-After a lost outbox, `RJCT AM04` became `ACSC`. A veto now tries each currency that the bank could spend at the first veto. Test: `norOneThatWasGivenAfterTheMessageHadSpentACurrency`.
+After a lost outbox, `RJCT AM04` became `ACSC`. A veto now tries each currency that the bank could spend at the first veto. Test: `aLostOutboxChangesNoAnswerGivenAfterTheMessageSpentACurrency`.
 
 **2. Under mass expiry, new orders expired before they were sent.** The outbox dated the next order, and only then proved that the last one had expired.
 With 64 proofs at once, each of f+1 signatures or more, that took longer than a quote of 15 s. So a run left new expired orders for the next one. The bulk test's quotes of 55 s had kept it from meeting this.

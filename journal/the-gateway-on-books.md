@@ -25,8 +25,8 @@ A repeat that has gained or lost an id has another key. The plan was one alias f
 
 | plan | what refuted it | built |
 |---|---|---|
-| The date is in the alias | A copy that is dated today, of a payment that was dated yesterday and paid today, would be paid again. That was [credits-3](bugs/credits-3-a-repeat-of-an-older-gateways-payment.md). And a memo with a UETR does not show its date, so no earlier alias could be made. | No date. `norIfItHasAnotherDateToo` |
-| One holder for each alias | A has a UETR and a `TxId`, and B only a UETR. B comes again with only a `TxId`. Neither form of B is A's twin, so both are paid. | Numbered keys, with one holder for each kind of ids. `norIfAThirdPaymentHadTheAliasFirst` |
+| The date is in the alias | A copy that is dated today, of a payment that was dated yesterday and paid today, would be paid again. That was [credits-3](bugs/credits-3-a-repeat-of-an-older-gateways-payment.md). And a memo with a UETR does not show its date, so no earlier alias could be made. | No date. `aRepeatIsNotPaidAgainIfItHasAnotherDateToo` |
+| One holder for each alias | A has a UETR and a `TxId`, and B only a UETR. B comes again with only a `TxId`. Neither form of B is A's twin, so both are paid. | Numbered keys, with one holder for each kind of ids. `aRepeatIsNotPaidAgainIfAThirdPaymentHadTheAliasFirst` |
 | A first run notes earlier aliases | That is a transfer for each payment ever made. It cannot be done in a wallet whose key is gone, nor for memos without ids. | The earlier debits no longer change once the book is open, so each gateway works the aliases out from them. |
 
 We also thought of a numbered key for every payment. Then 50,000 wages with one `EndToEndId` would take turns, and each would read all before it.

@@ -8,6 +8,6 @@
 
 **Fix.** They are read anew at the end of a run, before its invalid transactions are judged for the last time.
 
-**Test.** `RepeatsTest.norOneOfWhatARivalHasPaidSinceItsRunBegan`.
+**Test.** `RepeatsTest.anInvalidCopyOfWhatARivalHasPaidSinceTheRunBeganIsNotRejected`.
 
 **Cost.** One more reading for such a run. We first read for each invalid transaction, and 1,000 of those took over 100 s (vetoes-4).

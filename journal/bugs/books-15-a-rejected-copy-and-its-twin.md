@@ -14,7 +14,7 @@
 
 Two more ways led to the same answer. A later date let the twin of a *rejected* transaction pass, and now counts only after a payment. An invalid transaction with two UETRs got `RJCT` and used up neither, and is now `PDNG`.
 
-**Tests.** `norDoRivalsBothPayAnyOtherTwoForms` had been changed to expect the payment. It again asserts that one side's six forms are all `PDNG`. That side is now the one in flight, since the ledger takes whichever order comes first.
+**Tests.** `rivalsDoNotBothPayAnyTwoFormsOfOnePayment` had been changed to expect the payment. It again asserts that one side's six forms are all `PDNG`. That side is now the one in flight, since the ledger takes whichever order comes first.
 `aNewUetrPaysWhatWasRejectedWithoutOne` went with its rule, and `whatWasRejectedIsPaidOnlyWithAnIdThatReplacesOneOfItsOwn` asserts the opposite.
 
 ## After an accepted loss

@@ -8,6 +8,6 @@
 
 **Fix.** Each search looks at that file's size, and reads what has been added. To read it in each new epoch would not do, since payments can land between a loss and its epoch. A new epoch does make the notes due.
 
-**Test.** `BookTest.soIsOneThatAnotherProcessHasToldThroughTheSameFolder`.
+**Test.** `BookTest.anUndoneRejectionThatAnotherProcessToldThroughTheSameFolderIsNotedAgain`.
 
 **Cost.** A few system calls for each payment. The [figures](../the-gateway-on-books.md#figures) are from before.

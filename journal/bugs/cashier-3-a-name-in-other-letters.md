@@ -16,4 +16,4 @@
 
 **Second fix.** [On books](../the-gateway-on-books.md), names and text decide neither a payment nor an `AM05`, whatever their letters. The hash that said so is gone. A new transaction beside such an old one needs a later date, and other `RmtInf` no longer does.
 
-**Tests.** `alsoIfAnEarlierGatewayHasPaidIt`, which was marked, and `ReleasesTest` with what each release has really paid to `Michał`.
+**Tests.** `aRepeatInOtherLettersOfWhatAnEarlierGatewayPaidIsNotPaidAgain`, which was marked, and `ReleasesTest` with what each release has really paid to `Michał`.

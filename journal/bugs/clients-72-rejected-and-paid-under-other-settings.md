@@ -8,7 +8,7 @@ If the first message is given again, as it must be if it had one `PDNG`, the rej
 **Fix.** Such a rejection is first synced to the outbox's folder, as an empty file that is named by the transaction's memo. Then the gateway looks for an order, and reports its outcome if it has not expired.
 A signer stores its order first, and then looks for that file. So of two gateways that run at once, one always sees the other.
 
-**Tests.** `whatWasRejectedIsNotPaidUnderOtherSettings`, `norByAGatewayThatRunsAtTheSameTime` and `norThroughAnotherProvider` failed before.
+**Tests.** `whatWasRejectedIsNotPaidUnderOtherSettings`, `whatWasRejectedIsNotPaidByAGatewayThatRunsAtTheSameTime` and `anUnseenAttemptIsNotTakenForNoneThroughAnotherProvider` failed before.
 
 **Cost.** One synced file for each such rejection. To pay that very transaction later, it needs a new UETR. A corrected one can keep its UETR.
 A pending payment that meets settings which forbid it is now rejected once it has expired. Rejections by earlier builds are not remembered.

@@ -10,7 +10,7 @@
 **Fix.** The salt is tied to its wallet too. Before either file is made, the gateway reads the orders: each shows its salt, by the short hash of the currency that it pays.
 If some have this wallet or this salt, one must have both. Otherwise every transaction gets `PDNG`.
 
-**Tests.** `soIsAnotherWallet` and `anOutboxWithoutItsNotesStillKnowsItsSaltAndItsWallet` failed before.
+**Tests.** `anotherWalletIsRefused` and `anOutboxWithoutItsNotesStillKnowsItsSaltAndItsWallet` failed before.
 
 **Cost.** One more small file to read for each transaction, and one pass over the outbox when a bank first uses it. Banks that share an outbox need a salt each.
 Another wallet with another salt is another bank, as a new outbox would be. Rejections do not show their salt, so an outbox that has lost both files and holds no order of this bank takes any.

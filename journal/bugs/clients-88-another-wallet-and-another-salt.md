@@ -10,8 +10,8 @@ Without it, an outbox that holds a gateway's orders must hold one of this pair.
 
 **Test.** `aUetrIsNotPaidAgainWithAnotherWalletAndAnotherSalt` failed before.
 
-**Three tests had two banks on one outbox.** In `soIsAnotherWallet`, and in the race of clients-86, the second bank now pays through an outbox of its own. All their refusals are as before.
-In `norThroughAnotherProvider` the other payer keeps its notes elsewhere, and the assertions are unchanged.
+**Three tests had two banks on one outbox.** In `anotherWalletIsRefused`, and in the race of clients-86, the second bank now pays through an outbox of its own. All their refusals are as before.
+In `anUnseenAttemptIsNotTakenForNoneThroughAnotherProvider` the other payer keeps its notes elsewhere, and the assertions are unchanged.
 
 **Cost.** Two banks' gateways can no longer share an outbox. A bank that moves to a new wallet needs a new outbox, which knows nothing of its earlier payments.
 

@@ -10,6 +10,6 @@
 
 **What failed.** We first tried the 35 dates before it was paid, which missed a payment that was later still. To try every date takes 740,000 hashes for each pair with equal terms.
 
-**Test.** `RepeatsTest.norIfTheFirstHasAMemoWithoutIds` and `norIfThatWasPaidLongAfterItsDate`.
+**Test.** `RepeatsTest.aRepeatIsNotPaidAgainIfTheFirstHasAMemoWithoutIds` and `aRepeatIsNotPaidAgainIfTheFirstWasPaidLongAfterItsDate`.
 
 **Cost.** A new payment with all the details of such an older one needs a later date, or another `RmtInf`. The answer says so.

@@ -7,7 +7,7 @@ For that year an idle client would ask the retired committee, whose keys could s
 
 **Fix.** They count in both directions, as the age of a refresh does.
 
-**Tests.** `k6_a_clock_that_is_set_back_does_not_keep_a_retired_committee_asked`, a second case of Python's test of epochs-63, and `norIfTheClockHasBeenSetBack` in Java failed before.
+**Tests.** `k6_a_clock_that_is_set_back_does_not_keep_a_retired_committee_asked`, a second case of Python's test of epochs-63, and `anIdleClientAsksNoReplacedCommitteeIfTheClockHasBeenSetBack` in Java failed before.
 
 **Cost.** A step of over a minute in either direction makes a client count as idle.
 

@@ -10,6 +10,6 @@
 A payment whose older memo has no ids counts as one that it may mean. Without a date, such a return searches the whole statement: a window that moves could lose the payment, and find a newer one with the same id.
 To look for the `RtrId` under each id that the return gives was not enough, since a repeat can also drop the UETR.
 
-**Test.** `OriginalsTest`: `anIdThatTwoBanksHaveUsedIsReturnedToTheOneThatIsNamed`, `anIdThatOneBankHasUsedTwiceIsNotGuessedAt` and `norIfAMemoDoesNotShowItsIds`.
+**Test.** `OriginalsTest`: `anIdThatTwoBanksHaveUsedIsReturnedToTheOneThatIsNamed`, `anIdThatOneBankHasUsedTwiceIsNotGuessedAt` and `anIdIsNotGuessedAtIfAMemoDoesNotShowItsIds`.
 
 **Cost.** A memo has 100 bytes in place of 84, and an older gateway takes it for another payment's. Whoever may read a payment can test a guess at its ids. Some returns that were paid on a guess wait for one more field.

@@ -18,4 +18,4 @@ To demand `other_wallets` even if empty would stop every existing gateway, and a
 
 **Cost.** Each run reads the debits since the last one, and the whole index, which takes about 0.7 kB for each payment. A run that signs also waits for its announcement and a second reading.
 
-**Second fix.** [On books](../the-gateway-on-books.md), aliases replace the index and the announcements. No gateway can tell a new bank from a new wallet, so it guesses neither: it pays nothing until `other_wallets` is set, if need be to `none`. The end of `norOnANewMachine` was marked, and now asserts that refusal.
+**Second fix.** [On books](../the-gateway-on-books.md), aliases replace the index and the announcements. No gateway can tell a new bank from a new wallet, so it guesses neither: it pays nothing until `other_wallets` is set, if need be to `none`. The end of `aNewWalletOnANewMachineDoesNotPayWhatTheOldOneHas` was marked, and now asserts that refusal.

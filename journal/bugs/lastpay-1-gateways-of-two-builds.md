@@ -8,4 +8,4 @@
 
 **Fix.** [Gateways no longer announce](../the-gateway-on-books.md). A new one first opens the wallet's book, after which the ledger rejects every order of an old one. It then reads what the old ones have paid, which can no longer change.
 
-**Tests.** `norIfAGatewayWithoutBooksPaysTheFirstWhileThisOneStarts` and `aProgramWithoutBooksPaysOnlyUntilTheBookOpens`.
+**Tests.** `aRepeatIsNotPaidAgainIfAGatewayWithoutBooksPaysTheFirstDuringAStart` and `aProgramWithoutBooksPaysOnlyUntilTheBookOpens`.

@@ -8,6 +8,6 @@
 
 **Fix.** Only a true UETR counts.
 
-**Test.** `RepeatsTest.norIsItRejectedIfOnlyTheElementOfItsUetrIsLeft`. `GatewayTest` expected `RJCT` for two such copies of a transaction that it paid. They have their own `EndToEndId`s now.
+**Test.** `RepeatsTest.aRepeatIsNotRejectedIfOnlyTheElementOfItsUetrIsLeft`. `GatewayTest` expected `RJCT` for two such copies of a transaction that it paid. They have their own `EndToEndId`s now.
 
 **Cost.** None.

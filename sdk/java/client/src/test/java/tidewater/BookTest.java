@@ -248,7 +248,7 @@ class BookTest extends NetworkTest {
 
   /** Its own copy never had the lost entry, so that still fits. */
   @Test
-  void soIsOneThatAnotherProcessHasToldThroughTheSameFolder() throws Exception {
+  void anUndoneRejectionThatAnotherProcessToldThroughTheSameFolderIsNotedAgain() throws Exception {
     Client own = client;
     Outbox running = outbox("shared");
     assertTrue(running.book(alice.address()).search(Reference.of("REJECTED")).isEmpty());

@@ -206,7 +206,7 @@ class HandoverVectorsTest {
   }
 
   @Test
-  void soIsOneThatAnEarlierRunHasTaken() throws Exception {
+  void aHandoverThatAnEarlierRunHasTakenIsComparedToo() throws Exception {
     assertARivalIsCompared(true);
   }
 
@@ -298,7 +298,7 @@ class HandoverVectorsTest {
   }
 
   @Test
-  void norIfTheClockHasBeenSetBack() {
+  void anIdleClientAsksNoReplacedCommitteeIfTheClockHasBeenSetBack() {
     assertAnIdleClientAsksNobodyAfter(-3600);
   }
 

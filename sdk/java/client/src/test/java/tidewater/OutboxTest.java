@@ -111,7 +111,7 @@ class OutboxTest extends NetworkTest {
   }
 
   @Test
-  void butACutOffIsNotRoundedUp() {
+  void aCutOffIsNotRoundedUp() {
     Instant cutOff = Instant.ofEpochSecond(client.now().getEpochSecond()).plusMillis(1900);
     UnaryOperator<Transfer> stop =
         it -> {
@@ -130,7 +130,7 @@ class OutboxTest extends NetworkTest {
   }
 
   @Test
-  void butItDoesNotMoveACutOff() throws Exception {
+  void aSlowReadingDoesNotMoveACutOff() throws Exception {
     Instant cutOff = client.now().plusSeconds(50);
     assertTrue(deadlineAfterASlowReading(cutOff).compareTo(cutOff) <= 0);
   }

@@ -68,7 +68,7 @@ class BulkTest extends GatewayFixture {
   }
 
   @Test
-  void soDoThoseOfAPayrollWhoseAliasesAreAllTaken() throws Exception {
+  void aPayrollWhoseAliasesAreAllTakenSharesItsReadingOfTheBook() throws Exception {
     var reads = new AtomicInteger();
     Endpoint own = network.genesis.endpoints().get(0);
     int count = 256;

@@ -45,7 +45,7 @@ class FinalityTest extends GatewayFixture {
   }
 
   @Test
-  void soDoThoseOfOneThatHasOnlyItsReserve() throws Exception {
+  void theRejectionsOfABankWithOnlyItsReserveOutlastItsOutbox() throws Exception {
     String marias = "17.05\nkey = localnet/wallets/maria.key\nbank.BANKMXMMXXX = localnet/wallets/bob.key";
     var transactions = List.of(inDollars());
     pay(alice, network.wallet("maria"), new Amount("USD", client.currency("USD").reserve()));

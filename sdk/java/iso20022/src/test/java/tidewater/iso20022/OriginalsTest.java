@@ -76,7 +76,7 @@ class OriginalsTest extends GatewayFixture {
   }
 
   @Test
-  void norIfAMemoDoesNotShowItsIds() throws Exception {
+  void anIdIsNotGuessedAtIfAMemoDoesNotShowItsIds() throws Exception {
     Order order = client.order(alice, network.wallet("maria").address(), cents(25_00));
     client.submit(order.withReference(Reference.of(UETR)).withMemo(Bytes.of(new byte[84])).signedBy(alice.signer()));
     returnOneOfTwo();

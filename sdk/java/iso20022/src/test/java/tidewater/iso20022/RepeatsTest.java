@@ -127,7 +127,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void norIsItRejectedIfOnlyTheElementOfItsUetrIsLeft() throws Exception {
+  void aRepeatIsNotRejectedIfOnlyTheElementOfItsUetrIsLeft() throws Exception {
     assertAll("ACSC NARR", "17.05", List.of(transaction(UETR)));
     for (String rest : List.of("", "NOTPROVIDED", UETR.substring(0, 35), UETR.replaceAll("[^-]", "0"))) {
       repeats.add(transaction(rest));
@@ -136,7 +136,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void norIfBothAreInOneMessage() throws Exception {
+  void aRepeatIsNotPaidAgainIfBothAreInOneMessage() throws Exception {
     gainAndLoseEachId();
     firsts.addAll(repeats);
     List<String> statuses = run("17.05", firsts);
@@ -145,7 +145,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void norIfTheFirstHasAMemoWithoutIds() throws Exception {
+  void aRepeatIsNotPaidAgainIfTheFirstHasAMemoWithoutIds() throws Exception {
     useAWalletWithoutABook();
     gainAndLoseEachId();
     changeIds("<TxId>6</TxId>", uetr());
@@ -167,7 +167,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void norIfThatWasPaidLongAfterItsDate() throws Exception {
+  void aRepeatIsNotPaidAgainIfTheFirstWasPaidLongAfterItsDate() throws Exception {
     useAWalletWithoutABook();
     firsts.add(withIds("INV-1", "<TxId>1</TxId>").replace("<ChrgBr>", dated("2020-01-02")));
     payWithoutIds();
@@ -199,7 +199,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void norIfTheFirstHasNoAliasAndAPowerCutHasLeftAHoleInTheirList() throws Exception {
+  void aRepeatIsNotPaidAgainIfAPowerCutLeftAHoleInTheListOfThoseWithoutAliases() throws Exception {
     useAWalletWithoutABook();
     gainAndLoseEachId();
     payWithoutAliases();
@@ -218,7 +218,7 @@ class RepeatsTest extends GatewayFixture {
 
   /** It pays after this run has first read the book, and before the book is open. */
   @Test
-  void norIfAGatewayWithoutBooksPaysTheFirstWhileThisOneStarts() throws Exception {
+  void aRepeatIsNotPaidAgainIfAGatewayWithoutBooksPaysTheFirstDuringAStart() throws Exception {
     useAWalletWithoutABook();
     gainAndLoseEachId();
     var isFirst = new AtomicBoolean(true);
@@ -247,7 +247,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void norIfItHasAnotherDateToo() throws Exception {
+  void aRepeatIsNotPaidAgainIfItHasAnotherDateToo() throws Exception {
     LocalDate today = LocalDate.now(ZoneOffset.UTC);
     for (String date : List.of(dated(today.toString()), "<ChrgBr>")) {
       String invoice = "INV-" + firsts.size();
@@ -260,7 +260,7 @@ class RepeatsTest extends GatewayFixture {
 
   /** The first holder of the alias has both ids, and so is the twin of neither. */
   @Test
-  void norIfAThirdPaymentHadTheAliasFirst() throws Exception {
+  void aRepeatIsNotPaidAgainIfAThirdPaymentHadTheAliasFirst() throws Exception {
     assertAll("ACSC NARR", "17.05", List.of(withIds("WAGES", "<TxId>1</TxId>" + uetr()), withIds("WAGES", uetr())));
     assertAll("PDNG NARR", "17.05\noutbox = new", List.of(withIds("WAGES", "<TxId>2</TxId>")));
     assertEquals(50_00, dollars());
@@ -302,7 +302,7 @@ class RepeatsTest extends GatewayFixture {
   /** The rival's forms reach the ledger first, so the forms in flight are neither paid nor rejected. */
   @ParameterizedTest
   @ValueSource(strings = {"", "\nsalt = another", CAROLS + KNOWS_ALICE})
-  void norDoRivalsBothPayAnyOtherTwoForms(String settings) throws Exception {
+  void rivalsDoNotBothPayAnyTwoFormsOfOnePayment(String settings) throws Exception {
     gainAndLoseEachId();
     String late = "<AddtlDtTm><XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm></AddtlDtTm><ChrgBr>";
     repeats.set(1, repeats.get(1).replace("<ChrgBr>", late));
@@ -346,7 +346,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void norOneOfWhatARivalHasPaidSinceItsRunBegan() throws Exception {
+  void anInvalidCopyOfWhatARivalHasPaidSinceTheRunBeganIsNotRejected() throws Exception {
     Runnable rival = () -> assertDoesNotThrow(() -> assertAll("ACSC NARR", "17.05\noutbox = rival", List.of(another())));
     var transactions = List.of(withIds("A", uetr()), transaction(""));
     assertEquals(List.of("ACSC", "PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", transactions));
@@ -397,7 +397,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void norDoesALaterDateOrAnOlderGatewayMakeARejectedOneNew() throws Exception {
+  void noLaterDateOrOlderGatewayMakesARejectedPaymentNew() throws Exception {
     useAWalletWithoutABook();
     changeIds("", uetr());
     Part transaction = parts(firsts).get(0);
@@ -425,7 +425,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void norOnANewMachine() throws Exception {
+  void aNewWalletOnANewMachineDoesNotPayWhatTheOldOneHas() throws Exception {
     var paid = List.of(inDollars());
     assertAll("ACSC NARR", "17.05", paid);
     Path genesis = Files.createDirectory(folder.resolve("machine")).resolve("genesis.json");

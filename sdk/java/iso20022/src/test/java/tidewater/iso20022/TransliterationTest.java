@@ -36,7 +36,7 @@ class TransliterationTest extends GatewayFixture {
   }
 
   @Test
-  void alsoIfAnEarlierGatewayHasPaidIt() throws Exception {
+  void aRepeatInOtherLettersOfWhatAnEarlierGatewayPaidIsNotPaidAgain() throws Exception {
     useAWalletWithoutABook();
     String first = transaction(UETR).replace("MXN", "USD").replace("Maria", "Michał");
     Bytes memo = new Memo("s").of(Instruction.of(parts(List.of(first)).get(0)));

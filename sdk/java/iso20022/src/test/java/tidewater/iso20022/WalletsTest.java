@@ -51,7 +51,7 @@ class WalletsTest extends GatewayFixture {
   }
 
   @Test
-  void norDoesItRejectWhatTheOtherIsPaying() throws Exception {
+  void aRivalDoesNotRejectWhatTheOtherIsPaying() throws Exception {
     String sound = inDollars();
     String settings = carols("alice");
     Runnable rival = () -> assertEquals(List.of("PDNG NARR"), assertDoesNotThrow(() -> run(settings, List.of(sound.replace("SLEV", "")))));
@@ -59,7 +59,7 @@ class WalletsTest extends GatewayFixture {
   }
 
   @Test
-  void norDoesAGatewayDropTheGroupWalletOnWhichAnotherRelies() throws Exception {
+  void aGatewayDoesNotDropTheGroupWalletOnWhichAnotherRelies() throws Exception {
     assertEquals(List.of("ACSC NARR"), run(listing("carol.key"), List.of(inDollars())));
     // A period may end during the test.
     long next = Notices.periodOf(client.balance(alice.address(), "USD").time()) + 1;
