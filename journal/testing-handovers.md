@@ -140,7 +140,7 @@ So the first guess was wrong, and the second explains one seed. We kept neither 
   repeats only its own messages, and proofs that anyone may pass on, and the bug is caught at seed 10.
 - **`junk-parcels` divided by the number of liars in the committee,** which is zero once the only liar has been voted out. Four seeds failed
   as "spins on its timer", through the liar's fault and not the validator's.
-- **`scripts/campaigns/planted-bugs` had stopped building** when the simulator began to use the SDK, and its `--check` could not see that.
+- **`scripts/planted-bugs` had stopped building** when the simulator began to use the SDK, and its `--check` could not see that.
 - **`peers.addresses` could redirect only founders,** so the lab's relays could not have cut off a newcomer. It now takes a member's name.
 
 ## What is not tested here

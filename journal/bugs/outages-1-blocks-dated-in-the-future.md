@@ -12,7 +12,7 @@
   An outbox still signs again only after "expired".
 
 **Tests.** `p6_receipts_resume_after_blocks_were_dated_an_hour_ahead`, `t6_all_serve_and_pay_nothing_twice_while_the_ledger_is_a_year_ahead`, the `Timekeeper`'s tests of T1, T5 and T6,
-`k7_it_takes_f_plus_one_signatures_to_move_a_deadline`, the `k7` tests in Python, and `LedgerClockTest` in Java. `scripts/campaigns/planted-bugs` removes each of T1 to T6.
+`k7_it_takes_f_plus_one_signatures_to_move_a_deadline`, the `k7` tests in Python, and `LedgerClockTest` in Java. `scripts/planted-bugs` removes each of T1 to T6.
 
 **Cost.** A liar's hint makes a client read one balance, at most every 2 s, and a new order waits for that. A transfer that was signed before the client noticed the lead expires.
 While the ledger is ahead, timeouts take twice as long, the rate caps are halved, and the limit of 20 s on a balance's age is wider by the lead. Only C9 then keeps a balance recent.

@@ -1,4 +1,4 @@
-//! Runs drawn seeds until one breaks a promise. `scripts/campaigns/planted-bugs` builds this and not the
+//! Runs drawn seeds until one breaks a promise. `scripts/planted-bugs` builds this and not the
 //! whole lab, because it has to build again for every bug.
 //!
 //!     cargo run --profile campaign --example first_violation -- SEEDS [handovers | coded | FAULT_FILE]

@@ -346,7 +346,7 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void anInvalidCopyOfWhatARivalHasPaidSinceTheRunBeganIsNotRejected() throws Exception {
+  void whatARivalHasPaidSinceTheRunBeganIsNotCalledRejected() throws Exception {
     Runnable rival = () -> assertDoesNotThrow(() -> assertAll("ACSC NARR", "17.05\noutbox = rival", List.of(another())));
     var transactions = List.of(withIds("A", uetr()), transaction(""));
     assertEquals(List.of("ACSC", "PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", transactions));
