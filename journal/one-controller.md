@@ -137,4 +137,4 @@ Our reading, which is not proved: it held back, or did not read, batches that th
 
 We did not build two proposed rules. A silent peer's grant needs no lapse, since its height stands still. And a needed member does not honour the wider grants of f+1 others: with `overgrant` that would give up the only limit left. After the stop on real hosts, that choice is in doubt.
 
-[The model](../crates/dissemination/src/flow/model.rs) has eight cases, of which the old capacity failed six. We wrote their limits first, and loosened two for this controller: a wait of 0.8 s in place of 0.6 after the service rate has halved, and 70% in the mean in place of 90% in every second on a trip of 2 s.
+[The model](../crates/dissemination/src/flow/tests/model.rs) has eight cases, of which the old capacity failed six. We wrote their limits first, and loosened two for this controller: a wait of 0.8 s in place of 0.6 after the service rate has halved, and 70% in the mean in place of 90% in every second on a trip of 2 s.

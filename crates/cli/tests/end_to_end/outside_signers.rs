@@ -14,7 +14,8 @@ pub fn hsm_key(folder: &Folder, name: &str) -> (String, String) {
         assert!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr));
         String::from_utf8(ended.stdout).unwrap().trim().to_owned()
     };
-    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/ci/soft-hsm"));
+    let mut script =
+        Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/ci/soft-hsm"));
     let line = printed(script.arg(folder.path(name)).arg(env!("CARGO_BIN_EXE_tidewater")));
     let key = printed(Command::new("sh").args(["-c", &format!("{line} --public-key")]));
     (line, key)

@@ -4,8 +4,6 @@
 mod controller;
 mod grants;
 #[cfg(test)]
-mod model;
-#[cfg(test)]
 mod tests;
 
 pub use self::controller::Controller;

@@ -1,12 +1,14 @@
-//! The controller alone, against the [model](super::model) of a queue.
+//! The controller alone, against the [model] of a queue.
+
+mod model;
 
 use std::time::Duration;
 
 use tidewater_protocol::{Parameters, ValidatorIndex};
 use tidewater_testkit::{START_UPTIME, TestNetwork};
 
+use self::model::{Control, Model};
 use super::Controller;
-use super::model::{Control, Model};
 use crate::Config;
 use crate::limits::Limits;
 

@@ -15,7 +15,8 @@ static TARGET: LazyLock<&Target> = LazyLock::new(|| {
 });
 
 fn write_examples() {
-    let corpus = PathBuf::from(env::var_os("FUZZ_CORPUS").expect("run this by scripts/campaigns/fuzz"));
+    let corpus =
+        PathBuf::from(env::var_os("FUZZ_CORPUS").expect("run this by scripts/campaigns/fuzz"));
     for (number, example) in (TARGET.examples)().iter().enumerate() {
         fs::write(corpus.join(format!("example-{number}")), example).expect("a writable corpus");
     }
