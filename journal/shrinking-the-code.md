@@ -6,8 +6,8 @@ losing a feature, a check, a test or a reason in a comment, and without denser f
 include comments and leave out tests. The numbers are numeric constants, and literal durations and
 sizes. About 20 of them are no numbers at all, but const generics that the count mistakes for some.
 
-**Result: we missed by far.** The steps below removed 597 lines and 23 numbers. Sorting the code into
-folders and crates added 132 lines.
+**Result: we missed by far.** The steps below removed 721 lines and 25 numbers. Sorting the code into
+folders and crates added 132 lines. With the features that came meanwhile, 2b38dd7c has 114,750 and 1,122.
 
 ## What we guessed, and what we found
 
@@ -29,6 +29,7 @@ folders and crates added 132 lines.
 | Limits that must agree, and units of time, written once | b651a7ab | -19 | -23 |
 | Derived defaults and formats, and one rule for the statements that clients gather | e63ec52d | -140 | 0 |
 | One call that ends a successful command | f0d9660f | -13 | 0 |
+| A model that only tests had ever compiled, moved beside them. This deletes nothing | 2b38dd7c | -124 | -2 |
 
 The test vectors, the stored samples and `docs/openapi.json` are unchanged. Two behaviours changed. A
 malformed gRPC field is now named as in the `.proto` file. A date beyond the year 9999 prints as that
