@@ -1,4 +1,4 @@
-//! Group commit: the questions that come while the database is busy are put to it together.
+//! Group commit: the questions that come while the database, or a validator, is busy are put to it together.
 
 use tokio::sync::{mpsc, oneshot};
 
@@ -11,9 +11,9 @@ pub(crate) struct Grouped<Q, A>(mpsc::Sender<Waiting<Q, A>>);
 
 impl<Q: Send + 'static, A: Send + 'static> Grouped<Q, A> {
     /// `work` gives one answer for each question, in their order.
-    pub fn new<F>(work: impl Fn(Vec<Q>) -> F + Send + 'static) -> Self
+    pub fn new<F, E: ToString>(work: impl Fn(Vec<Q>) -> F + Send + 'static) -> Self
     where
-        F: Future<Output = sqlx::Result<Vec<A>>> + Send,
+        F: Future<Output = Result<Vec<A>, E>> + Send,
     {
         let (sender, mut queue) = mpsc::channel::<Waiting<Q, A>>(CAPACITY);
         tokio::spawn(async move {

@@ -14,7 +14,7 @@ use tidewater_client::{
 use tidewater_protocol::{Action, Order, Reference, Signatory, Timestamp, Transfer, WalletId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::corridor::{Circle, Exchange, Refusal, Sealed, Tags, Turns};
+use crate::corridor::{Circle, Exchange, Refunds, Refusal, Sealed, Tags};
 use crate::keys::Keys;
 use crate::memory::Memory;
 use crate::other_books::OtherBooks;
@@ -83,7 +83,7 @@ pub struct Payer {
     pub(crate) folder: PathBuf,
     pub(crate) horizon: Option<Duration>,
     pub(crate) exchange: Option<Arc<Exchange>>,
-    pub(crate) refunds: Turns,
+    pub(crate) refunds: Refunds,
     pub(crate) wallets: BTreeMap<WalletId, Arc<Keys>>,
     /// The keys of the group wallet, which may be one of the others.
     pub(crate) group: Option<(WalletId, Arc<Keys>)>,
@@ -163,12 +163,12 @@ impl Payer {
         let others = wallets.keys().filter(|&&it| group_wallet.is_some_and(|group| group != it));
         let others = OtherBooks::new(&client, &outbox, others.copied().collect());
         let payer = Arc::new(Self {
+            refunds: Refunds::new(client.clone()),
             client,
             outbox,
             folder,
             horizon,
             exchange,
-            refunds: Turns::default(),
             wallets,
             group,
             others,

@@ -23,7 +23,7 @@ pub(crate) use self::answering::Unanswered;
 pub(crate) use self::asking::Circle;
 pub use self::directory::{Bic, Directory, Firm};
 pub(crate) use self::proposal::{Decision, Details, MAX_BYTES, Quote, SIGNATURE, Sealed, Subject};
-pub(crate) use self::refunds::Turns;
+pub(crate) use self::refunds::Refunds;
 pub(crate) use self::tags::{Code, Refusal, Tags};
 use crate::{RETRY_DELAY, Webhook, webhook};
 

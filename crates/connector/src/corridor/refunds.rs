@@ -8,13 +8,14 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use futures_util::future::try_join_all;
-use tidewater_client::{OutboxAnswer, OutboxError, ReadError, Search};
+use tidewater_client::{Client, OutboxAnswer, OutboxError, ReadError, Resolution, Search};
 use tidewater_protocol::{
     Action, BookClaim, BookEntry, Currency, Digest, Leg, Order, Outcome, Position, Reference,
     TransferId, WalletId,
 };
 
 use super::{Code, Refusal, Tags};
+use crate::grouped::Grouped;
 use crate::movement::sender_of;
 use crate::payer::Sending;
 use crate::{Failure, Payer};
@@ -22,8 +23,23 @@ use crate::{Failure, Payer};
 /// What the holder of each number has refunded, as far as that has been read.
 type Amounts = HashMap<BookEntry, u128>;
 
-/// A connector's refunds of one payment take turns. That only spares them the races that all but one would lose.
-pub(crate) type Turns = Mutex<HashMap<TransferId, Arc<tokio::sync::Mutex<Amounts>>>>;
+/// What the refunds that are under way share.
+pub(crate) struct Refunds {
+    /// Those of one payment take turns. That only spares them the races that all but one would lose.
+    turns: Mutex<HashMap<TransferId, Arc<tokio::sync::Mutex<Amounts>>>>,
+    /// A read for each would exceed a validator's limits.
+    originals: Grouped<TransferId, Resolution>,
+}
+
+impl Refunds {
+    pub fn new(client: Client) -> Self {
+        let look_up = async |client: Client, ids: Vec<_>| client.lookup_all(&ids).await;
+        Self {
+            turns: Mutex::default(),
+            originals: Grouped::new(move |it| look_up(client.clone(), it)),
+        }
+    }
+}
 
 /// What a payment has brought one wallet from one sender.
 struct Credit {
@@ -52,7 +68,7 @@ impl Payer {
         sending: &Sending<'_>,
     ) -> Result<OutboxAnswer, Failure> {
         let credit = self.credit(original, &order.action).await?;
-        let turns = || self.refunds.lock().expect("nothing panics with it");
+        let turns = || self.refunds.turns.lock().expect("nothing panics with it");
         let turn = turns().entry(original).or_default().clone();
         let paying = async {
             let (mut amounts, mut last) = (turn.lock().await, None::<(Reference, _)>);
@@ -90,8 +106,11 @@ impl Payer {
         if legs.iter().any(|it| it.from == wallet && it.currency != currency) {
             return Err(invalid("a refund is paid in one currency"));
         }
-        let found = self.client.find_transfer(id).await.map_err(OutboxError::from)?;
-        let found = found.ok().filter(|it| it.1.entry().outcome == Outcome::Applied);
+        let found = match self.refunds.originals.ask(id).await {
+            Ok(Resolution::Settled(payment, receipt)) => Some((payment, receipt)),
+            _ => self.client.find_transfer(id).await.map_err(OutboxError::from)?.ok(),
+        };
+        let found = found.filter(|it| it.1.entry().outcome == Outcome::Applied);
         let (payment, receipt) =
             found.ok_or_else(|| invalid("no such payment has been applied"))?;
         let paid = Vec::from_iter(payment.legs());
