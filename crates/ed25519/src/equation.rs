@@ -10,13 +10,12 @@
 //!
 //! A key that signs several messages is one term.
 
-use commonware_cryptography::{Hasher, Sha512};
-use commonware_parallel::Sequential;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use hashbrown::HashMap;
 use rand::RngExt;
 
+use crate::backend::{Backend, MAX_LANES};
 use crate::number::Number;
 use crate::weighted_sum::{WeightedSum, words};
 use crate::{Hint, SignedMessage};
@@ -41,7 +40,11 @@ pub(crate) struct Equation {
 
 impl Equation {
     /// `None` if some s is too large.
-    pub fn of(batch: &[SignedMessage], hints: &[Option<&Hint>]) -> Option<Self> {
+    pub fn of(
+        backend: impl Backend,
+        batch: &[SignedMessage],
+        hints: &[Option<&Hint>],
+    ) -> Option<Self> {
         // Messages are hashed side by side, so neighbours should be about equally long.
         let mut order: Vec<_> = batch.iter().map(|signed| signed.message.len()).zip(0..).collect();
         order.sort_unstable_by_key(|&(size_bytes, _)| size_bytes);
@@ -57,7 +60,7 @@ impl Equation {
         let mut base_sum = WeightedSum::default();
         let mut key_places = HashMap::with_capacity(batch.len());
         let mut key_sums = Vec::with_capacity(batch.len());
-        for (place, (signed, hash)) in batch.iter().zip(hashes(&batch)).enumerate() {
+        for (place, (signed, hash)) in batch.iter().zip(hashes(backend, &batch)).enumerate() {
             let s = Some(halves(signed)[1]).filter(is_below_group_order)?;
             base_sum.add::<4>(weights[place], words(&s));
             let key_place = *key_places.entry(&signed.key).or_insert_with(|| {
@@ -107,24 +110,22 @@ pub(crate) fn halves(signed: &SignedMessage) -> [[u8; 32]; 2] {
 }
 
 /// Each signature's h.
-fn hashes(batch: &[&SignedMessage]) -> Vec<[u64; 8]> {
-    /// As many as are hashed side by side. Their copies stay in the nearest cache.
-    const GROUP: usize = 8;
-    let mut inputs: [Vec<u8>; GROUP] = Default::default();
-    let mut hashes = Vec::with_capacity(batch.len());
-    for group in batch.chunks(GROUP) {
+fn hashes<B: Backend>(backend: B, batch: &[&SignedMessage]) -> Vec<[u64; 8]> {
+    // These copies stay in the nearest cache.
+    let mut inputs: [Vec<u8>; MAX_LANES] = Default::default();
+    let mut hashes = vec![[0; 8]; batch.len()];
+    for (group, hashes) in batch.chunks(B::LANES).zip(hashes.chunks_mut(B::LANES)) {
         for (input, signed) in inputs.iter_mut().zip(group) {
             input.clear();
             input.extend_from_slice([halves(signed)[0], signed.key].as_flattened());
             input.extend_from_slice(signed.message);
         }
-        let digests = Sha512::hash_many(&inputs[..group.len()], &Sequential);
-        hashes.extend(digests.iter().map(|digest| words(&digest.0)));
+        backend.hash(&mut inputs[..group.len()], hashes);
     }
     hashes
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_arch = "x86_64"))]
 mod tests {
     use std::collections::BTreeSet;
 
@@ -134,7 +135,8 @@ mod tests {
     #[test]
     fn every_signature_gets_a_fresh_weight_of_127_bits() {
         let batch = [SignedMessage { key: [1; 32], signature: [2; 64], message: b"" }; 100];
-        let draw = |_| Equation::of(&batch, &[]).unwrap().low_halves.split_off(2);
+        let Some(backend) = crate::backend::Avx2::try_new() else { return };
+        let draw = |_| Equation::of(backend, &batch, &[]).unwrap().low_halves.split_off(2);
         let weights: BTreeSet<_> = (0..2).flat_map(draw).collect();
         assert_eq!(weights.len(), 200);
         for bit in 0..127 {

@@ -14,7 +14,7 @@
 //! | `decode`, `roots` | find points from their encodings |
 //! | `sum` | adds up their multiples |
 //! | `point`, `field` | the curve's formulas, on one point in each lane |
-//! | `backend` | arithmetic modulo 2^255 − 19, for AVX-512 IFMA and for AVX2 with FMA |
+//! | `backend` | arithmetic modulo 2^255 − 19 and SHA-512, for AVX-512 IFMA and for AVX2 with FMA |
 //! | `number` | the same numbers one at a time, to read and compare them |
 
 #![cfg_attr(not(target_arch = "x86_64"), allow(unused, reason = "there is no backend"))]
@@ -93,17 +93,17 @@ impl BatchVerifier {
 
     /// The verdict of [`Self::verify`], whatever the hints are. It comes sooner if they are true.
     pub fn verify_with_hints(self, batch: &[SignedMessage], hints: &[Option<&Hint>]) -> bool {
-        let Some(equation) = Equation::of(batch, hints) else { return false };
         match self.0 {
             #[cfg(target_arch = "x86_64")]
-            Instructions::Ifma(backend) => holds(backend, &equation),
+            Instructions::Ifma(backend) => holds(backend, batch, hints),
             #[cfg(target_arch = "x86_64")]
-            Instructions::Avx2(backend) => holds(backend, &equation),
+            Instructions::Avx2(backend) => holds(backend, batch, hints),
         }
     }
 }
 
-fn holds(backend: impl Backend, equation: &Equation) -> bool {
+fn holds(backend: impl Backend, batch: &[SignedMessage], hints: &[Option<&Hint>]) -> bool {
+    let Some(equation) = Equation::of(backend, batch, hints) else { return false };
     decode::all(backend, &equation.points, &equation.hints).is_some_and(|points| {
         let high = sum::onto(point::Point::identity(backend), &points, &equation.high_halves);
         sum::onto(high, &points, &equation.low_halves).has_small_order()

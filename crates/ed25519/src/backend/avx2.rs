@@ -16,7 +16,7 @@ use crate::number::Number;
 
 pulp::simd_type! {
     pub(crate) struct Avx2 {
-        base: "avx2",
+        pub(super) base: "avx2",
         doubles: "avx",
         fused: "fma",
     }
@@ -41,12 +41,12 @@ const fn correction(limb: usize) -> u64 {
 
 impl Avx2 {
     #[inline(always)]
-    fn splat(self, word: u64) -> Vector {
+    pub(super) fn splat(self, word: u64) -> Vector {
         self.doubles._mm256_set1_epi64x(word.cast_signed())
     }
 
     #[inline(always)]
-    fn plus(self, left: Vector, right: Vector) -> Vector {
+    pub(super) fn plus(self, left: Vector, right: Vector) -> Vector {
         self.base._mm256_add_epi64(left, right)
     }
 
@@ -109,6 +109,10 @@ impl Backend for Avx2 {
     #[inline(always)]
     fn run<T>(self, work: impl FnOnce() -> T) -> T {
         self.vectorize(work)
+    }
+
+    fn hash(self, messages: &mut [Vec<u8>], hashes: &mut [[u64; 8]]) {
+        self.sha512(messages, hashes);
     }
 
     #[inline(always)]

@@ -6,10 +6,13 @@
 use std::arch::x86_64::__m512i as Vector;
 
 use bytemuck::{cast, cast_mut, cast_ref};
+use commonware_cryptography::{Hasher, Sha512};
+use commonware_parallel::Sequential;
 use seq_macro::seq;
 
 use super::{BIAS, Backend, LIMB_MASK, MAX_LANES, Row};
 use crate::number::Number;
+use crate::weighted_sum::words;
 
 pulp::simd_type! {
     pub(crate) struct Ifma {
@@ -87,6 +90,11 @@ impl Backend for Ifma {
     #[inline(always)]
     fn run<T>(self, work: impl FnOnce() -> T) -> T {
         self.vectorize(work)
+    }
+
+    fn hash(self, messages: &mut [Vec<u8>], hashes: &mut [[u64; 8]]) {
+        let digests = Sha512::hash_many(messages, &Sequential);
+        hashes.iter_mut().zip(digests).for_each(|(hash, digest)| *hash = words(&digest.0));
     }
 
     #[inline(always)]

@@ -17,6 +17,8 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
+#[cfg(target_arch = "x86_64")]
+mod sha512;
 #[cfg(all(test, target_arch = "x86_64"))]
 mod tests;
 
@@ -57,6 +59,9 @@ pub(crate) trait Backend: Copy {
 
     /// Runs `work` with this backend's instructions enabled.
     fn run<T>(self, work: impl FnOnce() -> T) -> T;
+
+    /// The SHA-512 of one message in each lane, or of fewer. It may spoil the messages.
+    fn hash(self, messages: &mut [Vec<u8>], hashes: &mut [[u64; 8]]);
 
     fn add(self, left: Self::Limbs, right: Self::Limbs) -> Self::Limbs;
     fn subtract(self, left: Self::Limbs, right: Self::Limbs) -> Self::Limbs;

@@ -134,3 +134,26 @@ fn the_constants_are_what_they_are_called() {
     assert!(sum(product(Number::D, small(121_666)), small(121_665)).is_zero());
     assert_same(Number::TWICE_D, sum(Number::D, Number::D));
 }
+
+#[test]
+fn messages_of_any_lengths_get_the_hashes_that_another_library_gives() {
+    use sha2::{Digest, Sha512};
+
+    fn check<B: Backend>(backend: B) {
+        for first_bytes in 0..700 {
+            let count = 1 + first_bytes % 11 % B::LANES;
+            let size_bytes =
+                |lane| if lane == 0 { first_bytes } else { rand::random_range(0..700) };
+            let message = |lane| Vec::from_iter(rand::random_iter().take(size_bytes(lane)));
+            let mut messages = Vec::from_iter((0..count).map(message));
+            messages.rotate_left(rand::random_range(0..count));
+            let hash = |it: &Vec<u8>| crate::weighted_sum::words(&Sha512::digest(it));
+            let (expected, mut hashes) =
+                (Vec::from_iter(messages.iter().map(hash)), vec![[0; 8]; count]);
+            backend.hash(&mut messages, &mut hashes);
+            assert_eq!(hashes, expected);
+        }
+    }
+    Ifma::try_new().into_iter().for_each(check);
+    Avx2::try_new().into_iter().for_each(check);
+}
