@@ -15,6 +15,7 @@ use tidewater_protocol::{
 use tokio::runtime::Runtime;
 
 use crate::connector::Connector;
+use crate::feed::network_that_can_accept_a_loss;
 use crate::harness::{Folder, Localnet, curl, eventually, free_ports};
 
 const US: usize = 0;
@@ -69,7 +70,7 @@ struct Corridor {
     banks: [Bank; 3],
     first_port: u16,
     runtime: Runtime,
-    _localnet: Localnet,
+    localnet: Option<Localnet>,
     folder: Folder,
 }
 
@@ -80,9 +81,9 @@ fn key_file(name: &str) -> String {
 impl Corridor {
     fn new() -> Self {
         let (folder, runtime) = (Folder::new(), Runtime::new().unwrap());
-        let _localnet = folder.localnet_with("--validators 1 --private");
+        let localnet = Some(folder.localnet_with("--validators 1 --private"));
         let (firms, banks) = ([None, None, None], [(); 3].map(|()| Bank::new(&runtime)));
-        let mut it = Self { firms, banks, first_port: free_ports(), runtime, _localnet, folder };
+        let mut it = Self { firms, banks, first_port: free_ports(), runtime, localnet, folder };
         it.publish(it.entries(), "");
         [US, FX, MX].into_iter().for_each(|firm| it.restart(firm, ""));
         it
@@ -605,4 +606,57 @@ fn a_feed_that_reads_the_log_tells_of_holds_from_any_program() {
     let next = || connector.call(&format!("movements?after={}", page["next"]), None).1;
     eventually("it is filed", || next()["movements"][0]["side"] == "debit");
     assert_eq!(next()["holds"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_firm_with_a_policy_signs_with_every_listed_key() {
+    let mut corridor = Corridor::new();
+    let (folder, mut entries) = (&corridor.folder, corridor.entries());
+    for firm in [US, FX] {
+        let (wallet, own) = (corridor.wallet(firm), key_file(NAMES[firm]));
+        folder.run(&format!("--json wallet new {firm}.key --for {wallet}")).json(0);
+        let policy = format!("--key {own} --keys {own} {firm}.key --threshold 2");
+        folder.run(&format!("--json wallet policy {policy}")).json(0);
+        entries[firm]["keys"] = json!([folder.wallet(&format!("{firm}.key")).id(), wallet]);
+    }
+    corridor.restart(US, "--key 0.key");
+    corridor.assert_fails(US, "R-1", remittance(), 422, "at leg 1: more of the wallet");
+    corridor.publish(entries, "");
+    corridor.assert_fails(US, "R-1", remittance(), 503, "has not signed");
+    corridor.restart(FX, "--key 1.key");
+    assert_eq!(corridor.pay(US, "R-1", remittance())["status"], "applied");
+    corridor.assert_pesos(17_050);
+}
+
+#[test]
+fn an_accepted_loss_undoes_no_refusal_and_frees_no_more_than_it_has_undone() {
+    let mut corridor = Corridor::new();
+    let kept = corridor.pay(US, "KEPT", remittance());
+    assert_eq!(corridor.pay(MX, "BACK-1", refund(&kept, "70.50"))["status"], "applied");
+    corridor.localnet = None;
+    let (localnet, lose) = network_that_can_accept_a_loss(&corridor.folder);
+    let undone = corridor.pay(US, "UNDONE", remittance());
+    assert_eq!(corridor.pay(MX, "BACK-2", refund(&kept, "100"))["status"], "applied");
+    assert_eq!(corridor.pay(MX, "BACK-3", refund(&kept, "1"))["reason"], "AM09");
+    corridor.banks[MX].answers(json!({ "accept": false }));
+    assert_eq!(corridor.pay(US, "REFUSED", remittance())["reason"], "MS03");
+    corridor.banks[MX].answers(json!({ "accept": true }));
+
+    let _localnet = lose(localnet);
+    let outcome = |firm, key, body: Value| {
+        let mut answer = (0, Value::Null);
+        eventually("it is answered", || {
+            answer = corridor.firm(firm).order("payments", key, body.clone());
+            answer.0 != 503
+        });
+        answer
+    };
+    // A copy of a book may be 10 s old.
+    eventually("it is paid anew", || outcome(US, "UNDONE", remittance()).1["id"] != undone["id"]);
+    assert_eq!(outcome(US, "REFUSED", remittance()).0, 409);
+    assert_eq!(outcome(MX, "BACK-3", refund(&kept, "1")).0, 409);
+    assert_eq!(outcome(MX, "BACK-4", refund(&undone, "1")).0, 422);
+    assert_eq!(outcome(MX, "BACK-4", refund(&kept, "100")).1["status"], "applied");
+    assert_eq!(outcome(MX, "BACK-2", refund(&kept, "100")).1["reason"], "AM09");
+    corridor.assert_pesos(17_050);
 }
