@@ -24,12 +24,6 @@ const FAILURES_BEFORE_HEDGING: usize = 2;
 /// Hedged requests multiply the bytes, and under overload every request fails.
 const MAX_HEDGED: usize = 4;
 
-/// Whoever lacks more batches than this has been away, and cannot blame their authors.
-const MAX_WITHHELD: usize = 256;
-
-/// How many wants may be passed over at once because their sources are busy.
-const MAX_PASSED_OVER: usize = 64;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
     /// Execution needs it.
@@ -92,10 +86,6 @@ impl Fetcher {
 
     pub fn len(&self) -> usize {
         self.wants.len()
-    }
-
-    pub fn has_been_away(&self) -> bool {
-        self.wants.len() > MAX_WITHHELD
     }
 
     pub fn is_asked(&self, digest: &BatchDigest) -> bool {
@@ -192,7 +182,6 @@ impl Fetcher {
     }
 
     fn end_graces(&mut self, step: &Step) {
-        let has_been_away = self.has_been_away();
         while let Some(&(due_at, digest)) = self.waiting.first()
             && due_at <= step.now
         {
@@ -205,7 +194,7 @@ impl Fetcher {
                 continue;
             }
             self.ready.insert(want.rank, digest);
-            if !has_been_away && let Some(author) = step.limits.author_of(header) {
+            if let Some(author) = step.limits.author_of(header) {
                 self.pushes.waited_in_vain(author);
             }
         }
@@ -228,11 +217,12 @@ impl Fetcher {
 
     fn ask(&mut self, step: &mut Step, presence: &Presence) {
         let mut requests: BTreeMap<ValidatorIndex, Vec<BatchHeader>> = BTreeMap::new();
+        // Once there is one for each peer, all sources are probably busy.
         let mut passed_over = Vec::new();
         let mut hedged = self.asked.values().filter(|asked| asked.len() > 1).count();
         while self.sources.asked_bytes() < step.limits.fetch_bytes()
             && self.asked.len() < MAX_ASKED
-            && passed_over.len() < MAX_PASSED_OVER
+            && passed_over.len() < step.limits.size
             && let Some((rank, digest)) = self.ready.pop_first()
         {
             let want = self.wants.get_mut(&digest).expect("what is ready is wanted");

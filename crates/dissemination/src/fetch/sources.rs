@@ -10,9 +10,8 @@ use crate::action::Step;
 use crate::limits::Limits;
 use crate::presence::Presence;
 
-/// The most that a peer gets to answer, besides the time that all our requests would take at a
-/// poor rate. Nothing that a peer does can lengthen it.
-const LONGEST_TIMEOUT: Duration = Duration::from_millis(700);
+/// A peer gets [`PeerPicker::TIMEOUT`] at most, besides the time that all our requests would take at
+/// this rate. Nothing that a peer does can lengthen that.
 const POOR_RATE_BYTES_PER_S: f64 = 16_000_000.0;
 /// The least that it gets beyond two round trips, besides the time that its own share would take.
 const MIN_MARGIN: Duration = Duration::from_millis(80);
@@ -20,7 +19,7 @@ const POOR_LINK_BYTES_PER_S: f64 = 2_000_000.0;
 /// A peer may be this many times as late as the median peer.
 const LATENESS_TOLERANCE: u32 = 3;
 /// How long an answer's lateness counts. It is also the most that a guest waits beyond
-/// `LONGEST_TIMEOUT` because the median peer is late.
+/// that timeout because the median peer is late.
 const LATENESS_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
@@ -143,13 +142,13 @@ impl Sources {
         asked_at: Uptime,
     ) -> Duration {
         let queueing = Duration::from_secs_f64(self.asked_bytes as f64 / POOR_RATE_BYTES_PER_S);
-        let longest = step.limits.scaled(LONGEST_TIMEOUT) + queueing;
+        let longest = step.limits.scaled(PeerPicker::TIMEOUT) + queueing;
         // Guests may outnumber the members, and only the usual wait tells a guest by how much.
         let crowding = if step.limits.is_guest() { self.usual_lateness } else { Duration::ZERO };
         let longest = longest + (crowding * LATENESS_TOLERANCE).min(LATENESS_MEMORY);
         let margin = step.limits.scaled(MIN_MARGIN) + self.usual_lateness * LATENESS_TOLERANCE;
         // Slow machines do not lengthen the way, so only the margin grows with them.
-        let unmeasured = LONGEST_TIMEOUT - MIN_MARGIN + margin + queueing;
+        let unmeasured = PeerPicker::TIMEOUT - MIN_MARGIN + margin + queueing;
         let Some(round_trip) = round_trip else { return longest.min(unmeasured) };
         let sending = Duration::from_secs_f64(source.asked_bytes as f64 / POOR_LINK_BYTES_PER_S);
         // While nothing at all arrives, it may be our own link that is slow.

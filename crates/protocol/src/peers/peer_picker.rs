@@ -31,6 +31,9 @@ impl PeerPicker {
     /// Each failed attempt at a small object asks this many times as many peers as the last.
     pub const WIDENING: usize = 3;
 
+    /// The time for a round trip between continents and a full answer.
+    pub const TIMEOUT: Duration = Duration::from_millis(700);
+
     /// A picker for validator `me`, which it never picks.
     pub fn new(committee_size: usize, me: ValidatorIndex) -> Self {
         let backoffs = vec![Backoff::default(); committee_size];

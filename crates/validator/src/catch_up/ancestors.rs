@@ -14,7 +14,7 @@ use tidewater_protocol::{
     ValidatorIndex,
 };
 
-use super::{CatchUpMessage, REPLY_TIMEOUT};
+use super::CatchUpMessage;
 use crate::Action;
 
 #[derive(Debug)]
@@ -62,7 +62,7 @@ impl AncestorFetcher {
             self.next_attempt = Uptime::NEVER;
             return self.picker.narrow();
         };
-        self.next_attempt = now + REPLY_TIMEOUT;
+        self.next_attempt = now + PeerPicker::TIMEOUT;
         if committed < self.floor {
             return;
         }

@@ -14,7 +14,6 @@ mod server;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Block, Commit, Committee, Height, ValidatorIndex, Verified, codec};
@@ -58,8 +57,6 @@ impl ChainCheck {
     }
 }
 
-/// Time for a round trip between continents and a full reply.
-pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_millis(700);
 /// The most damaged blocks to remember. Others are reported again by the next reader that meets
 /// them.
 const MAX_DAMAGED: usize = 1_024;

@@ -7,9 +7,7 @@ use tidewater_protocol::{
     Commit, Committee, Height, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex, Verified,
 };
 
-use super::{
-    CatchUpMessage, ChainCheck, CheckedChain, MAX_DAMAGED, MAX_REPLY_COMMITS, REPLY_TIMEOUT,
-};
+use super::{CatchUpMessage, ChainCheck, CheckedChain, MAX_DAMAGED, MAX_REPLY_COMMITS};
 use crate::{Action, Job, Write};
 
 #[derive(Debug)]
@@ -87,7 +85,7 @@ impl Requester {
             self.next_attempt = Uptime::NEVER;
             return self.picker.narrow();
         };
-        self.next_attempt = now + REPLY_TIMEOUT;
+        self.next_attempt = now + PeerPicker::TIMEOUT;
         let peers = self.picker.next_attempt(now, |_| true);
         self.asked.extend(peers.iter().copied());
         actions.push(Action::send(Recipients::Some(peers), CatchUpMessage::Request(from)));
