@@ -105,8 +105,8 @@ pub(crate) struct Holdings {
     batches: HashMap<BatchDigest, Holding>,
     by_expiry: BTreeSet<(Timestamp, BatchDigest)>,
     usage: BTreeMap<(Epoch, ValidatorIndex), Usage>,
-    /// What each author's batches count as that are not executed yet.
-    unexecuted_bytes: BTreeMap<(Epoch, ValidatorIndex), u64>,
+    /// What each author's batches count as that are not committed yet.
+    counted_bytes: BTreeMap<(Epoch, ValidatorIndex), u64>,
     epoch: Epoch,
     /// The timestamp of the last committed block.
     committed_at: Timestamp,
@@ -114,8 +114,8 @@ pub(crate) struct Holdings {
 
 impl Holdings {
     pub fn new(epoch: Epoch, committed_at: Timestamp) -> Self {
-        let (batches, by_expiry, usage, unexecuted_bytes) = Default::default();
-        Self { batches, by_expiry, usage, unexecuted_bytes, epoch, committed_at }
+        let (batches, by_expiry, usage, counted_bytes) = Default::default();
+        Self { batches, by_expiry, usage, counted_bytes, epoch, committed_at }
     }
 
     pub fn get(&self, digest: &BatchDigest) -> Option<&Holding> {
@@ -130,8 +130,8 @@ impl Holdings {
         self.usage.get(&(self.epoch, author)).copied().unwrap_or_default()
     }
 
-    pub fn unexecuted_bytes(&self, author: ValidatorIndex) -> u64 {
-        self.unexecuted_bytes.get(&(self.epoch, author)).copied().unwrap_or_default()
+    pub fn counted_bytes(&self, author: ValidatorIndex) -> u64 {
+        self.counted_bytes.get(&(self.epoch, author)).copied().unwrap_or_default()
     }
 
     pub fn stored_and_unexecuted(&self) -> Vec<BatchHeader> {
@@ -160,12 +160,11 @@ impl Holdings {
         stage: Stage,
     ) -> &mut Holding {
         let usage = self.usage.entry((header.epoch, header.author)).or_default();
-        let unexecuted_bytes =
-            self.unexecuted_bytes.entry((header.epoch, header.author)).or_default();
+        let counted_bytes = self.counted_bytes.entry((header.epoch, header.author)).or_default();
         let holding = self.batches.entry(digest).or_insert_with(|| {
             self.by_expiry.insert((header.expiry, digest));
             usage.add(header);
-            *unexecuted_bytes += counted_batch_bytes(header);
+            *counted_bytes += counted_batch_bytes(header);
             let (payload, found) = (Payload::Absent, Signatures::Unchecked);
             let (committed_at, stage) = (Timestamp(0), Stage::Unordered);
             Holding { header: *header, payload, found, committed_at, stage, is_counted: true }
@@ -173,8 +172,8 @@ impl Holdings {
         if stage >= Stage::Committed && std::mem::take(&mut holding.is_counted) {
             usage.subtract(header);
         }
-        if stage == Stage::Executed && holding.stage < stage {
-            *unexecuted_bytes -= counted_batch_bytes(header);
+        if stage >= Stage::Committed && holding.stage < Stage::Committed {
+            *counted_bytes -= counted_batch_bytes(header);
         }
         holding.stage = holding.stage.max(stage);
         holding
@@ -196,8 +195,8 @@ impl Holdings {
         if holding.is_counted {
             self.usage.entry(author).or_default().subtract(header);
         }
-        if holding.stage < Stage::Executed {
-            *self.unexecuted_bytes.entry(author).or_default() -= counted_batch_bytes(header);
+        if holding.stage < Stage::Committed {
+            *self.counted_bytes.entry(author).or_default() -= counted_batch_bytes(header);
         }
         Some(holding)
     }

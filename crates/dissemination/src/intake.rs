@@ -126,9 +126,13 @@ impl Intake {
     /// Notes whether a push has waited on its way, which takes half of `round_trip` (D2).
     pub fn note_arrival(&mut self, step: &Step, header: &BatchHeader, round_trip: Duration) {
         let age = step.clocks.ledger.since(header.not_before);
-        let Account { least_age, last_push, .. } = &mut self.authors[header.author.as_usize()];
+        let Account { least_age, last_push, last_date, .. } =
+            &mut self.authors[header.author.as_usize()];
         *least_age = age.min(*least_age);
-        *last_push = (step.now, age.saturating_sub(round_trip.max(*least_age)));
+        // An older one is a copy that we have asked for (D10).
+        if *last_date < header.not_before {
+            *last_push = (step.now, age.saturating_sub(round_trip.max(*least_age)));
+        }
     }
 
     /// How long the last pushes of half of the live authors had waited on their way. Liars are too
@@ -166,6 +170,11 @@ impl Intake {
         self.waiting.push(step.now, header.author, digest, counted_batch_bytes(header));
     }
 
+    /// Frees the room of a batch that needs no check any more.
+    pub fn withdraw(&mut self, author: ValidatorIndex, digest: &BatchDigest) {
+        self.waiting.remove(author, digest);
+    }
+
     pub fn waiting_bytes_of(&self, author: ValidatorIndex) -> u64 {
         self.waiting.bytes_of(author)
     }
@@ -176,13 +185,13 @@ impl Intake {
         &mut self,
         step: &Step,
         (window_bytes, is_at_ease): (u64, bool),
-        unexecuted_bytes: impl Fn(ValidatorIndex) -> u64,
+        uncommitted_bytes: impl Fn(ValidatorIndex) -> u64,
     ) -> Option<BatchDigest> {
         let is_covered = |author| {
             let waiting_bytes = self.waiting.bytes_of(author);
             // A wiped author's window may be full of batches that it has forgotten.
             let is_overdue = self.waiting.wait_of(author, step.now) > step.limits.horizon;
-            unexecuted_bytes(author).saturating_sub(waiting_bytes) < window_bytes
+            uncommitted_bytes(author).saturating_sub(waiting_bytes) < window_bytes
                 || (is_overdue && waiting_bytes <= window_bytes)
         };
         let is_idle = is_at_ease && self.checking_bytes < window_bytes;

@@ -44,7 +44,7 @@ mod writes;
 
 pub use action::{Action, Room};
 pub use config::Config;
-pub use flow::Controller;
+pub use flow::{Controller, ExecutionLag};
 pub use holdings::Usage;
 pub use job::{Job, Outcome};
 pub use machine::{Dissemination, Restored, Status};

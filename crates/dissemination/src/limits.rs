@@ -47,6 +47,8 @@ pub(crate) struct Limits {
     pub quorum_round_trip: Duration,
     /// How long a quorum takes to vouch for a batch, beyond the time on the wire.
     pub quorum_delay: Duration,
+    /// How long the pushes of half of the authors wait on their way to us (D2).
+    pub lateness: Duration,
     /// A batch that is sealed whole block intervals after this waits least for a block.
     pub beat: Option<Timestamp>,
     pub epoch: Epoch,
@@ -82,6 +84,7 @@ impl Limits {
             time_for_a_batch: parameters.time_for_a_batch(),
             quorum_round_trip: Duration::ZERO,
             quorum_delay: Duration::ZERO,
+            lateness: Duration::ZERO,
             beat: None,
             epoch: committee.epoch(),
             me,
@@ -151,6 +154,11 @@ impl Limits {
         self.step() / 2
     }
 
+    /// The wait beyond which a slow member puts execution off (D22). That halves no window yet.
+    pub fn bearable_wait(&self) -> Duration {
+        self.step() / 3
+    }
+
     /// What is added to the intervals of batches and of blocks (D2). Each has a fixed cost, which
     /// falls on the slowest of the quorum whoever makes it.
     pub fn pace(&self) -> Duration {
@@ -174,7 +182,7 @@ impl Limits {
         self.step() / STEPS
     }
 
-    /// A batch that is executed later than this after its date has waited for an outage to end.
+    /// A batch that is committed later than this after its date has waited for an outage to end.
     pub fn timely_within(&self) -> Duration {
         2 * self.horizon + self.max_clock_skew
     }

@@ -33,14 +33,14 @@ pub enum Message {
     HandOff(Parcel),
     /// "I cannot take the parcel with this number."
     Decline(u64),
-    /// "You may have this much unexecuted."
+    /// "You may have this much uncommitted."
     Grant(Grant),
 }
 
 /// One validator's window for one author (D4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
-    /// The last block that the sender has executed.
+    /// The last block that the sender has committed.
     pub height: Height,
     /// The most that the author may have in batches that were not ordered by then.
     pub window_bytes: u64,

@@ -9,8 +9,7 @@ use tidewater_protocol::ValidatorIndex;
 /// A member is slow if it takes this much longer than twice the median member. A shorter difference
 /// is not worth a client's way to another.
 const SLOW_MARGIN: Duration = Duration::from_millis(20);
-/// An average covers about this many pings. A member that is spared work becomes quick, and must not
-/// get it all back at once.
+/// An average covers about this many pings.
 const AVERAGED_PINGS: u32 = 10;
 
 /// What each author's batches took here since the last ping.
@@ -43,25 +42,38 @@ impl Delays {
     }
 }
 
-/// Of a member's recent delays, if it has ever had one. A ping without a delay counts as zero.
+/// A member's recent delays, and whether they make it slow.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Average(pub Option<Duration>);
+pub(crate) struct Average {
+    /// If it has ever had one. A ping without a delay counts as zero.
+    pub delay: Option<Duration>,
+    was_slow: bool,
+}
 
 impl Average {
     pub fn on_ping(&mut self) {
-        self.0 = self.0.map(|average| average - average / AVERAGED_PINGS);
+        self.delay = self.delay.map(|average| average - average / AVERAGED_PINGS);
     }
 
     pub fn on_delay(&mut self, delay: Duration) {
-        self.0 = Some(self.0.map_or(delay, |average| average + delay / AVERAGED_PINGS));
+        self.delay = Some(self.delay.map_or(delay, |average| average + delay / AVERAGED_PINGS));
+    }
+
+    /// L12: by how much it is too slow. So under half are, whatever anyone says. One that is spared
+    /// work becomes quicker for that alone, and so must come nearer to the median to get it back.
+    pub fn excess(&self, median: Duration) -> Duration {
+        let limit = median * if self.was_slow { 1 } else { 2 } + SLOW_MARGIN;
+        self.delay.unwrap_or_default().saturating_sub(limit)
+    }
+
+    pub fn judge(&mut self, median: Duration) {
+        self.was_slow = !self.excess(median).is_zero();
     }
 }
 
-/// L12: a member with a higher average than this is slow. So under half are, whatever anyone says.
-pub(crate) fn slow_above(averages: impl Iterator<Item = Duration>) -> Duration {
+pub(crate) fn median(averages: impl Iterator<Item = Duration>) -> Duration {
     let averages = Vec::from_iter(averages);
-    let median = reached_by(averages.len().div_ceil(2).max(1), averages.into_iter());
-    median.map_or(Duration::MAX, |median| 2 * median + SLOW_MARGIN)
+    reached_by(averages.len().div_ceil(2).max(1), averages.into_iter()).unwrap_or_default()
 }
 
 /// The longest time that `count` of `times` reach. With f+1, liars cannot raise it above all honest ones.

@@ -10,7 +10,7 @@ use tidewater_protocol::{
     BatchHeader, Committee, Now, Recipients, SignerSet, Timestamp, Uptime, ValidatorIndex,
 };
 
-use crate::delay::{Average, Delays, slow_above};
+use crate::delay::{Average, Delays, median};
 use crate::lag::Lag;
 use crate::outbox::Outbox;
 use crate::{Message, Pong};
@@ -164,8 +164,10 @@ impl Peers {
             self.own_delay = self.delays.take(self.one_honest);
             self.own_average.on_ping();
             self.own_delay.into_iter().for_each(|delay| self.own_average.on_delay(delay));
-            let own_average = self.own_average.0.unwrap_or_default();
-            self.excess_delay = own_average.saturating_sub(self.slow_above(now.uptime));
+            let median = self.median_delay(now.uptime);
+            self.excess_delay = self.own_average.excess(median);
+            self.own_average.judge(median);
+            self.heard.iter_mut().for_each(|heard| heard.average.judge(median));
             if let Some(delay_us) = self.own_delay.and_then(|it| it.as_micros().try_into().ok()) {
                 out.send(Recipients::All, Message::Delay(delay_us));
             }
@@ -229,19 +231,21 @@ impl Peers {
 
     /// L12: the members that take far longer than most to vouch, or have lately done so.
     pub fn slow_members(&self, me: ValidatorIndex, now: Uptime) -> SignerSet {
-        let limit = self.slow_above(now);
-        let averages = self.average_delays(now).chain(self.own_average.0.map(|own| (me, own)));
-        averages.filter(|&(_, average)| average > limit).map(|(member, _)| member).collect()
+        let median = self.median_delay(now);
+        let peers = self.average_delays(now).map(|(it, _)| (it, self.heard[it.as_usize()].average));
+        let all = peers.chain([(me, self.own_average)]);
+        all.filter(|(_, average)| !average.excess(median).is_zero()).map(|it| it.0).collect()
     }
 
-    fn slow_above(&self, now: Uptime) -> Duration {
-        slow_above(self.average_delays(now).map(|(_, average)| average).chain(self.own_average.0))
+    fn median_delay(&self, now: Uptime) -> Duration {
+        median(self.average_delays(now).map(|(_, average)| average).chain(self.own_average.delay))
     }
 
     /// Of the peers that answer pings.
     pub fn average_delays(&self, now: Uptime) -> impl Iterator<Item = (ValidatorIndex, Duration)> {
         let heard = (0..).map(ValidatorIndex).zip(&self.heard);
-        heard.filter_map(move |(peer, it)| Some((peer, self.live(peer, now).and(it.average.0)?)))
+        heard
+            .filter_map(move |(peer, it)| Some((peer, self.live(peer, now).and(it.average.delay)?)))
     }
 
     /// At most how far a peer's clock is behind ours, by its own word.
@@ -346,7 +350,7 @@ impl Peers {
     ) -> impl Iterator<Item = (Duration, ValidatorIndex)> {
         (0..).map(ValidatorIndex).zip(&self.heard).filter_map(move |(peer, heard)| {
             let known = self.live(peer, now)?;
-            let delay = heard.average.0.unwrap_or(usual);
+            let delay = heard.average.delay.unwrap_or(usual);
             Some(((known.sorted()[0] + known.to_leader?) / 2 + delay, peer))
         })
     }

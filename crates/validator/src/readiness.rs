@@ -139,14 +139,11 @@ impl ReadinessTracker {
     /// Judges anew, given the highest block proven final anywhere, and returns any change.
     pub fn review(&mut self, now: Uptime, chain: &Chain, proven: Height) -> Option<Readiness> {
         let (committed, executed) = (chain.committed(), chain.executed());
-        // Measured from the oldest block that waits, so that a pause in ordering is no lag.
-        let oldest_waiting = chain.unexecuted().next().map(|block| block.timestamp());
-        let lag = committed.timestamp.since(oldest_waiting.unwrap_or(committed.timestamp));
         let readiness = if self.rejoined_at.is_none_or(|height| executed.height < height) {
             Readiness::Starting
         } else if now >= self.silent_from
             || executed.timestamp < self.resumes_at
-            || lag > MAX_EXECUTION_LAG
+            || chain.execution_lag() > MAX_EXECUTION_LAG
             || proven > committed.height + MAX_BLOCKS_MISSED
         {
             Readiness::Behind

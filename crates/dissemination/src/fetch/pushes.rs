@@ -66,12 +66,13 @@ impl Pushes {
         if author.is_withholding || author.reached >= header.not_before {
             return wanted_at;
         }
-        let expected_at = author.pushed_at + limits.scaled(BACKLOG_GAP);
+        let expected_at = author.pushed_at + limits.scaled(BACKLOG_GAP) + limits.lateness;
         let late_at = wanted_at + limits.scaled(BACKLOG_GAP);
         let is_late = (late_at..expected_at).contains(&step.now);
         let may_wait_long = is_late && self.may_wait_long(step, header.author);
         let longest = if may_wait_long { LONGEST_WAIT_FOR_BACKLOG } else { BACKLOG_GAP };
-        expected_at.clamp(wanted_at + limits.scaled(GRACE), wanted_at + limits.scaled(longest))
+        let latest = wanted_at + limits.scaled(longest) + 2 * limits.lateness;
+        expected_at.clamp(wanted_at + limits.scaled(GRACE), latest)
     }
 
     fn may_wait_long(&mut self, step: &Step, author: ValidatorIndex) -> bool {

@@ -1,7 +1,7 @@
-//! The one controller of the load (D2). It takes what is executed here and how long batches wait
+//! The one controller of the load (D2). It takes what is committed here and how long batches wait
 //! here, and gives the window.
 //!
-//! The widest window lasts for several trips at the rate that has lately been executed, and the
+//! The widest window lasts for several trips at the rate that has lately been committed, and the
 //! wait decides what share of that is granted. While that share lasts longer than a trip, the rate
 //! can grow, and otherwise it must fall. So under overload the wait settles where the two are equal,
 //! and no capacity is ever estimated. See `journal/one-controller.md`.
@@ -20,7 +20,7 @@ const HORIZONS: f64 = 3.0;
 #[derive(Clone, Copy, Debug)]
 pub struct Controller {
     bytes_per_s: f64,
-    executed_at: Uptime,
+    committed_at: Uptime,
     wait: Duration,
     /// The part of the widest window that is granted.
     share: f64,
@@ -31,7 +31,7 @@ impl Controller {
     pub(crate) fn new(now: Uptime) -> Self {
         Self {
             bytes_per_s: 0.0,
-            executed_at: now,
+            committed_at: now,
             wait: Duration::ZERO,
             share: 1.0,
             observed_at: now,
@@ -48,23 +48,23 @@ impl Controller {
         16 * self.wait < limits.patience()
     }
 
-    /// What each author may have unexecuted. Any room at all is room for one transfer.
+    /// What each author may have uncommitted. Any room at all is room for one transfer.
     pub(crate) fn window_bytes(&self, limits: &Limits) -> u64 {
         let bytes_per_s = (HORIZONS * self.bytes_per_s).max(limits.first_bytes_per_s() as f64);
         let all_bytes = self.share * bytes_per_s * limits.horizon.as_secs_f64();
         (all_bytes as u64 / (limits.live_authors - limits.slow_authors) as u64).max(1)
     }
 
-    /// Takes a batch that is executed at this `age`. The rate is a mean over more than a trip, since
-    /// execution comes in waves. An idle time or a stall says nothing, and counts as a period at most.
-    pub(crate) fn on_executed(
+    /// Takes a batch that is committed at this `age`. The rate is a mean over more than a trip, since
+    /// commits come in waves. An idle time or a stall says nothing, and counts as a period at most.
+    pub(crate) fn on_committed(
         &mut self,
         now: Uptime,
         size_bytes: u64,
         age: Duration,
         limits: &Limits,
     ) {
-        let time = now.since(std::mem::replace(&mut self.executed_at, now)).min(limits.period());
+        let time = now.since(std::mem::replace(&mut self.committed_at, now)).min(limits.period());
         // Nor does the backlog of a catch-up or an outage, which was checked and stored long ago.
         if age < limits.timely_within() {
             let memory = 2 * limits.horizon;
@@ -78,8 +78,9 @@ impl Controller {
         self.observed_at + limits.patience() <= now
     }
 
-    /// The share follows slowly, because the wait answers it only a trip later.
-    pub(crate) fn on_wait(&mut self, now: Uptime, wait: Duration, limits: &Limits) {
+    /// The share follows slowly, because the wait answers it only a trip later. Returns the time
+    /// since the last call.
+    pub(crate) fn on_wait(&mut self, now: Uptime, wait: Duration, limits: &Limits) -> Duration {
         let time = now.since(std::mem::replace(&mut self.observed_at, now));
         let weight = |memory: Duration| time.div_duration_f64(memory).min(1.0);
         let news = weight(limits.step());
@@ -87,5 +88,6 @@ impl Controller {
         let halving_wait = limits.halving_wait();
         let share = halving_wait.div_duration_f64(halving_wait + self.wait);
         self.share += (share - self.share) * weight(limits.horizon);
+        time
     }
 }

@@ -13,7 +13,7 @@ use crate::{Action, Grant, Message};
 
 /// The grants that we give.
 pub(crate) struct Granter {
-    /// What has been executed of each author's since its last grant.
+    /// What has been committed of each author's since its last grant.
     freed_bytes: Vec<u64>,
     /// The window that everyone was last told.
     told_bytes: u64,
@@ -37,7 +37,7 @@ impl Granter {
         is_news
     }
 
-    pub fn batch_executed(&mut self, author: ValidatorIndex, header: &BatchHeader) {
+    pub fn batch_committed(&mut self, author: ValidatorIndex, header: &BatchHeader) {
         self.freed_bytes[author.as_usize()] += counted_batch_bytes(header);
     }
 
@@ -88,11 +88,6 @@ impl Grants {
         self.window_bytes
     }
 
-    /// The most that any quorum gives an honest author, since honest granters give all the same.
-    pub fn widest_window_bytes(&self) -> u64 {
-        self.of_all_but(self.quorum - 1, |grant| grant.window_bytes)
-    }
-
     /// What a quorum lets us have in batches that we have not executed.
     pub fn covered_bytes(&self) -> u64 {
         self.covered_bytes
@@ -124,12 +119,7 @@ impl Grants {
     }
 
     fn of_quorum(&self, bytes_of: impl Fn(&Grant) -> u64) -> u64 {
-        self.of_all_but(self.newest.len() - self.quorum, bytes_of)
-    }
-
-    /// The least, once the `ignored` lowest are left out.
-    fn of_all_but(&self, ignored: usize, bytes_of: impl Fn(&Grant) -> u64) -> u64 {
         let mut all: Vec<_> = self.newest.iter().map(bytes_of).collect();
-        *all.select_nth_unstable(ignored).1
+        *all.select_nth_unstable(self.newest.len() - self.quorum).1
     }
 }

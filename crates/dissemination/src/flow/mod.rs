@@ -2,9 +2,12 @@
 //! every author (D4). So work is taken on only if those who must do it have room for it.
 
 mod controller;
+mod execution;
 mod grants;
 #[cfg(test)]
 mod tests;
 
 pub use self::controller::Controller;
+pub(crate) use self::execution::Execution;
+pub use self::execution::ExecutionLag;
 pub(crate) use self::grants::{Granter, Grants};

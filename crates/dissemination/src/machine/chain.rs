@@ -37,9 +37,7 @@ impl Dissemination {
                 if this.limits.is_ours(header) {
                     this.author.batches.committed(&digest);
                     this.author.recall(&step.limits, header);
-                    if this.catch_up.is_some() {
-                        this.author.release_parcels(&digest);
-                    }
+                    this.author.release_parcels(&digest);
                 }
             }
             this.block_committed(step, block);
@@ -57,9 +55,11 @@ impl Dissemination {
                 this.holdings.raise(digest, header, Stage::Executed);
                 this.holdings.retire(&digest);
                 this.author.batch_executed(&digest);
-                this.count_executed(step, block.height(), header);
+                if this.limits.is_ours(header) {
+                    this.author.grants.own_batch_executed(step, block.height(), header);
+                }
             }
-            this.block_executed(step, block);
+            this.author.grants.insert(this.limits.me, this.grant());
             this.author.hand_off.block_executed(block.timestamp());
         });
     }
@@ -97,6 +97,7 @@ impl Dissemination {
     ) {
         if let Payload::Unchecked(batch) = &self.holdings.raise(digest, header, stage).payload {
             let batch = Batch::clone(batch);
+            self.intake.withdraw(header.author, &digest);
             self.store(step, batch);
         }
     }

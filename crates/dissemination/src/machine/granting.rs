@@ -1,48 +1,39 @@
-//! From what waits and what is executed here to the grants that authors get (D2, D4).
+//! From what waits and what is committed here to the grants that authors get (D2, D4).
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Block, Height, Uptime};
+use tidewater_protocol::{Block, Now, Timestamp, Uptime};
 
 use super::Dissemination;
 use crate::action::Step;
-use crate::fetch::BACKLOG_AFTER;
 use crate::limits::step_bytes;
 use crate::queue::counted_batch_bytes;
-use crate::{Controller, Grant, Room};
-
-/// How long the work has waited that other parts of the validator do.
-#[derive(Default)]
-pub(super) struct Waits {
-    pub execution_lag: Duration,
-    /// Until when our own clients' transfers count as late for their checks.
-    pub admission_late_until: Uptime,
-}
-
-/// From the commit of a backlog until execution has caught up, or falls further behind (D4).
-#[derive(Clone, Copy)]
-pub(super) struct CatchUp {
-    /// The last block of the backlog, and the last of all.
-    backlog_until: Height,
-    committed: Height,
-    /// The least age at which a block after the backlog was executed.
-    least_lag: Duration,
-}
+use crate::{Controller, ExecutionLag, Grant, Room};
 
 impl Dissemination {
     /// What admission may still take from clients (D1). While its own checks are late, more than a
     /// step would only wait for them.
     pub fn room(&self, now: Uptime) -> Room {
         let room = self.author.room(now, &self.limits);
-        let is_late = now < self.waits.admission_late_until;
+        let is_late = now < self.admission_late_until;
         let most_bytes = if is_late { room.reserve_bytes as i64 } else { i64::MAX };
         Room { free_bytes: room.free_bytes.min(most_bytes), ..room }
     }
 
-    /// Says how far apart the dates are of the blocks that wait for the executor. Blocks that wait
-    /// for a batch do not count, since liars can cause that.
-    pub fn set_execution_lag(&mut self, lag: Duration) {
-        self.waits.execution_lag = lag;
+    /// Says how far the executor is behind the chain.
+    pub fn set_execution_lag(&mut self, lag: ExecutionLag) {
+        self.execution.set_lag(lag, &self.limits);
+    }
+
+    /// The latest date of a block that the executor may have, if a quorum may be waiting for us and
+    /// no client is (D22).
+    pub fn executes_until(&self, now: Now) -> Option<Timestamp> {
+        let delay = self.execution.delay.filter(|_| self.author.is_idle());
+        delay.map(|delay| now.ledger - delay)
+    }
+
+    pub(super) fn is_slow(&self) -> bool {
+        self.presence.is_slow(self.limits.me)
     }
 
     /// How long peers' batches have lately waited here (D2).
@@ -54,7 +45,7 @@ impl Dissemination {
     pub(super) fn wait_at(&self, now: Uptime) -> Duration {
         let oldest = [self.intake.oldest_check(), self.writes.oldest()].into_iter().flatten();
         let inside: Duration = oldest.map(|since| now.since(since)).sum();
-        self.intake.lateness(now, &self.limits) + inside + self.waits.execution_lag
+        self.limits.lateness + inside + self.execution.wait(self.is_slow())
     }
 
     /// What the next epoch starts from.
@@ -68,8 +59,13 @@ impl Dissemination {
     }
 
     pub(super) fn grant(&self) -> Grant {
-        let height = self.catch_up.map_or(self.executed, |it| it.committed);
-        Grant { height, window_bytes: self.controller.window_bytes(&self.limits) }
+        Grant { height: self.committed, window_bytes: self.controller.window_bytes(&self.limits) }
+    }
+
+    /// What is taken of one author's uncommitted batches (D20). If f+1 authors have more, a quorum
+    /// has granted that. So we hold back at most f, which cannot make pushes seem late (D2).
+    pub(super) fn allowed_bytes(&self) -> u64 {
+        self.grant().window_bytes.max(self.usual_bytes)
     }
 
     /// Everyone gets a grant in each period, in case the last one was lost, and when the window has
@@ -85,45 +81,28 @@ impl Dissemination {
         } else if !self.controller.wants_wait(step.now, &step.limits) {
             return;
         }
-        self.controller.on_wait(step.now, self.wait_at(step.now), &step.limits);
+        let mut used =
+            Vec::from_iter(self.committee.members().map(|it| self.holdings.counted_bytes(it)));
+        self.usual_bytes =
+            *used.select_nth_unstable(self.limits.size - self.committee.one_honest()).1;
+        self.limits.lateness = self.intake.lateness(step.now, &step.limits);
+        let time = self.controller.on_wait(step.now, self.wait_at(step.now), &step.limits);
+        self.execution.pass(time, self.is_slow().then(|| self.wait()), &step.limits);
         if self.granter.is_news(self.grant().window_bytes) {
             self.send_grants(step, 0);
         }
     }
 
-    pub(super) fn count_executed(&mut self, step: &Step, height: Height, header: &BatchHeader) {
-        let age = step.clocks.ledger.since(header.not_before);
-        self.controller.on_executed(step.now, counted_batch_bytes(header), age, &step.limits);
-        if let Some(author) = self.limits.author_of(header) {
-            self.granter.batch_executed(author, header);
-        }
-        if self.limits.is_ours(header) {
-            self.author.grants.own_batch_executed(step, height, header);
-        }
-    }
-
-    /// A backlog says nothing about today's load. If it filled our windows, we would check no live
-    /// push, and have to fetch them all again.
-    pub(super) fn block_committed(&mut self, step: &Step, block: &Block) {
-        let committed = block.height();
-        if block.timestamp() + BACKLOG_AFTER <= step.clocks.ledger {
-            let least_lag = Duration::MAX;
-            self.catch_up = Some(CatchUp { backlog_until: committed, committed, least_lag });
-        } else if let Some(catch_up) = &mut self.catch_up {
-            catch_up.committed = committed;
-        }
-    }
-
-    /// An overloaded executor would never catch up while its windows are open.
-    pub(super) fn block_executed(&mut self, step: &mut Step, block: &Block) {
-        let (height, lag) = (block.height(), step.clocks.ledger.since(block.timestamp()));
-        self.executed = height;
-        self.catch_up.take_if(|it| {
-            if it.backlog_until < height {
-                it.least_lag = it.least_lag.min(lag);
+    /// A commit frees room in the windows, whenever we come to execute it.
+    pub(super) fn block_committed(&mut self, step: &mut Step, block: &Block) {
+        for header in block.batches() {
+            let age = step.clocks.ledger.since(header.not_before);
+            self.controller.on_committed(step.now, counted_batch_bytes(header), age, &step.limits);
+            if let Some(author) = self.limits.author_of(header) {
+                self.granter.batch_committed(author, header);
             }
-            it.committed <= height || lag.saturating_sub(it.least_lag) > step.limits.horizon
-        });
+        }
+        self.committed = block.height();
         self.send_grants(step, step_bytes(self.grant().window_bytes));
     }
 

@@ -16,12 +16,11 @@ use tidewater_protocol::{
     Transfer, TransferId, Uptime, ValidatorIndex, Verified,
 };
 
-use self::granting::{CatchUp, Waits};
 use crate::action::Step;
 use crate::author::Author;
 use crate::collector::Collector;
 use crate::fetch::{Fetcher, Server};
-use crate::flow::{Controller, Granter, Grants};
+use crate::flow::{Controller, Execution, Granter, Grants};
 use crate::holdings::{Holding, Holdings, Payload, Stage, Usage};
 use crate::intake::Intake;
 use crate::job::Finding;
@@ -91,10 +90,13 @@ pub struct Dissemination {
     controller: Controller,
     granter: Granter,
     period_ends_at: Uptime,
-    waits: Waits,
-    /// The last block that has been executed since the start.
-    executed: Height,
-    catch_up: Option<CatchUp>,
+    execution: Execution,
+    /// Until when our own clients' transfers count as late for their checks.
+    admission_late_until: Uptime,
+    /// What f+1 authors had uncommitted, when the wait was last measured.
+    usual_bytes: u64,
+    /// The last block that has been committed since the start.
+    committed: Height,
     writes: Writes,
     collector: Collector,
     requests: Requests,
@@ -147,9 +149,10 @@ impl Dissemination {
             controller,
             granter: Granter::new(&limits, window_bytes),
             period_ends_at: now.uptime + limits.period(),
-            waits: Waits::default(),
-            executed: Height(0),
-            catch_up: None,
+            execution: Execution::default(),
+            admission_late_until: Uptime(0),
+            usual_bytes: 0,
+            committed: Height(0),
             writes: Writes::new(limits.config.unsynced_bytes),
             collector: Collector::new(),
             requests: Requests::new(limits.size),
@@ -175,7 +178,7 @@ impl Dissemination {
     ) {
         self.step(now, out, |this, step| {
             let late_by = step.now.since(arrived_at + step.limits.patience());
-            this.waits.admission_late_until = step.now + late_by;
+            this.admission_late_until = step.now + late_by;
             this.author.submit(step.now, client, transfers);
         });
     }
@@ -334,10 +337,10 @@ impl Dissemination {
         self.author.checkers.delays = delays.collect();
     }
 
-    /// Whether we are slow, and have transfers under way. Our clients are then better served
-    /// elsewhere, and one that has no other way in still gets a batch in each trip (D21).
+    /// Whether we are slow, and have transfers under way or put execution off. Our clients are then
+    /// better served elsewhere (D21).
     pub fn turns_clients_away(&self) -> bool {
-        self.presence.is_slow(self.limits.me) && !self.author.is_idle()
+        self.is_slow() && (!self.author.is_idle() || self.execution.delay.is_some())
     }
 
     /// Says when the last block came, and how soon a block could come that holds each signer's word

@@ -112,24 +112,22 @@ impl Dissemination {
     /// Has the links stop reading a flooder (D6), or an author that is far beyond its grant (D20).
     fn restrain(&mut self, step: &mut Step, header: &BatchHeader) {
         self.stop_flood(step, header);
+        let round_trip = self.presence.round_trip(header.author).unwrap_or_default();
+        self.intake.note_arrival(step, header, round_trip);
         // One date far ahead would make all the author's next batches look out of order.
         if self.is_dated_in_time(step.clocks.ledger, header.not_before) {
             self.intake.note_date(&step.limits, header);
         }
-        let round_trip = self.presence.round_trip(header.author).unwrap_or_default();
-        self.intake.note_arrival(step, header, round_trip);
         if !self.controller.is_at_ease(&step.limits) {
             self.pause_if_far_ahead(step, header.author);
         }
     }
 
     /// The pause is short, and renewed every period, so that it ends soon after its cause (D20).
-    /// Batches that are committed, or that quicker peers may have granted, are no cause: what we do
-    /// not read of those, we must fetch.
     pub(super) fn pause_if_far_ahead(&mut self, step: &mut Step, author: ValidatorIndex) {
-        let (window_bytes, used) = (self.grant().window_bytes, self.holdings.usage(author));
-        if self.intake.waiting_bytes_of(author) > window_bytes
-            && used.bytes / 2 > window_bytes.max(self.author.grants.widest_window_bytes())
+        let allowed_bytes = self.allowed_bytes();
+        if self.intake.waiting_bytes_of(author) > allowed_bytes
+            && self.holdings.usage(author).bytes / 2 > allowed_bytes
         {
             self.mute(step, author, step.limits.horizon);
         }
@@ -168,12 +166,9 @@ impl Dissemination {
     }
 
     pub(super) fn start_checks(&mut self, step: &mut Step) {
-        let load = (self.grant().window_bytes, self.controller.is_at_ease(&step.limits));
+        let load = (self.allowed_bytes(), self.controller.is_at_ease(&step.limits));
         while self.writes.has_room()
-            && let Some(digest) = self.intake.next(step, load, |author| match self.catch_up {
-                Some(_) => self.holdings.usage(author).bytes,
-                None => self.holdings.unexecuted_bytes(author),
-            })
+            && let Some(digest) = self.intake.next(step, load, |it| self.holdings.counted_bytes(it))
         {
             let Some(holding) = self.holdings.get(&digest) else { continue };
             let Payload::Unchecked(batch) = &holding.payload else { continue };

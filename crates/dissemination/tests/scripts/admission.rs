@@ -58,7 +58,8 @@ fn d1_when_nothing_executes_clients_are_soon_refused_and_nothing_accepted_is_los
     let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
     let mut taken = Vec::new();
     cluster.is_executing = false;
-    for _ in 0..36 {
+    for tenth in 0..36 {
+        cluster.lag(0, ms(100 * tenth), false);
         let transfers = cluster.transfers(100, 500);
         taken.push(accepted(&cluster.submit(0, 1, &transfers)));
         cluster.run(ms(100));
@@ -66,6 +67,7 @@ fn d1_when_nothing_executes_clients_are_soon_refused_and_nothing_accepted_is_los
     assert_eq!(taken[21..], [0; 15], "a window in flight, and a quarter queued");
 
     cluster.is_executing = true;
+    cluster.lag(0, ms(0), false);
     cluster.run(ms(1_000));
     assert_eq!(cluster.nodes[0].log.len(), taken.iter().sum::<usize>());
     cluster.submit_one(0);
@@ -102,14 +104,12 @@ fn d3_a_transfer_whose_deadline_passes_in_the_queue_is_left_out() {
 fn d4_the_window_grows_to_carry_a_steady_load_over_a_slow_network() {
     let mut cluster = Cluster::with(1, |limits| limits.author_rate_bytes_per_s = 1_000_000);
     let mut taken = Vec::new();
-    for _execution in 0..8 {
-        cluster.is_executing = false;
+    for _commit in 0..8 {
         for _ in 0..20 {
             let transfers = cluster.transfers(160, 500);
             taken.push(accepted(&cluster.submit(0, 1, &transfers)));
-            cluster.run(ms(100));
+            cluster.wait(ms(100));
         }
-        cluster.is_executing = true;
         cluster.commit();
     }
     assert!(taken[..20].contains(&0), "one delay's load is twice the first window");

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidewater_dissemination::{Grant, Message, Parcel};
-use tidewater_protocol::Height;
+use tidewater_protocol::{Height, SignerSet, ValidatorIndex};
 
 use crate::admission::accepted;
 use crate::cluster::{Cluster, Disk, ms};
@@ -137,7 +137,7 @@ fn d2_a_wait_for_batches_that_are_withheld_and_the_catch_up_after_it_say_nothing
     cluster.heal();
     cluster.run(ms(5_000));
     assert_eq!(cluster.nodes[3].log.len(), 15_000);
-    let shared_by_all_or_a_quorum = first..=first * 4 / 3;
+    let shared_by_all_or_a_quorum = window(&cluster, 0)..=window(&cluster, 0) * 4 / 3;
     assert!(shared_by_all_or_a_quorum.contains(&window(&cluster, 3)));
 }
 
@@ -322,20 +322,52 @@ fn d20_a_validator_that_lags_goes_on_reading_authors_whose_batches_are_committed
     assert!(cluster.nodes[3].muted.is_empty());
 }
 
-/// A slow host's own window is small, and would have it stop reading honest authors.
+/// A slow host's own window is small. If it held back what a quorum has granted, it would have to
+/// fetch that too, and its pushes would look later still.
 #[test]
-fn d20_an_author_is_read_as_far_as_any_quorum_may_have_granted() {
-    for (generous, is_read) in [(2..4, true), (3..4, false)] {
+fn d20_nothing_is_held_back_of_what_more_than_f_authors_send() {
+    for (authors, is_held_back) in [(1..3, false), (1..2, true)] {
         let mut cluster = four();
-        cluster.lose(|sent| sent.message.kind() == "grant");
-        generous.for_each(|from| grant(&mut cluster, from, u64::MAX));
+        cluster.lose(|_| true);
         cluster.set_disk(0, Disk::Stuck);
         for _ in 0..30 {
-            flood(&mut cluster, 1, 1, 190);
+            authors.clone().for_each(|author| flood(&mut cluster, author, 1, 190));
             cluster.wait(ms(100));
         }
-        assert_eq!(cluster.nodes[0].muted.is_empty(), is_read);
+        cluster.wait(ms(1_000));
+        assert!(window(&cluster, 0) < 200_000);
+        assert_eq!(cluster.status(0).intake_bytes > 0, is_held_back);
+        assert_eq!(cluster.nodes[0].muted.is_empty(), !is_held_back);
     }
+}
+
+#[test]
+fn d20_a_batch_that_is_certified_meanwhile_takes_no_more_room() {
+    let mut cluster = four();
+    cluster.set_disk(0, Disk::Stuck);
+    for _ in 0..30 {
+        let transfers = cluster.transfers(190, 500);
+        cluster.submit(1, 1, &transfers);
+        cluster.wait(ms(100));
+    }
+    assert!(cluster.status(0).intake_bytes > 0);
+    cluster.commit();
+    assert_eq!(cluster.status(0).intake_bytes, 0);
+}
+
+#[test]
+fn d2_a_copy_that_comes_after_newer_pushes_is_not_late() {
+    let mut cluster = four();
+    cluster.lose(|_| true);
+    for _ in 0..20 {
+        for (author, age_ms) in [(1, 0), (2, 0), (1, 5_000), (2, 5_000)] {
+            let transfers = cluster.transfers(1, 500);
+            let batch = cluster.network.batch(author, cluster.now - ms(age_ms), &transfers);
+            cluster.deliver(author, 0, Message::Push(batch));
+        }
+        cluster.wait(ms(100));
+    }
+    assert!(!is_waiting(&cluster, 0));
 }
 
 #[test]
@@ -361,74 +393,94 @@ fn d20_an_author_beyond_its_grant_is_held_back_only_while_work_queues() {
     }
 }
 
-/// Only a block that was old at its commit is a backlog. Otherwise the executor is just slow.
 #[test]
 fn d4_a_backlog_closes_no_window_and_holds_no_live_push_back() {
-    for (age, is_backlog) in [(ms(3_000), true), (ms(0), false)] {
-        let mut cluster = four();
-        cluster.is_executing = false;
-        for _ in 0..15 {
-            let transfers = cluster.transfers(100, 500);
-            cluster.submit(1, 1, &transfers);
-            cluster.wait(ms(100));
-        }
-        let block = cluster.propose();
-        cluster.wait(age);
-        cluster.finalize(block.clone());
-        cluster.input(0, |machine, _, _| machine.set_execution_lag(ms(3_000)));
-        cluster.wait(ms(2_000));
-
-        let vouched = cluster.vouches_by(0);
-        flood(&mut cluster, 1, 1, 10);
-        assert_eq!(cluster.vouches_by(0) > vouched, is_backlog);
-        let last = cluster.sent_of("grant").filter(|it| it.from == 0).last().unwrap();
-        let Message::Grant(Grant { height, .. }) = last.message else { unreachable!() };
-        assert_eq!(height == block.height(), is_backlog);
+    let mut cluster = four();
+    let first = window(&cluster, 0);
+    cluster.is_executing = false;
+    for _ in 0..15 {
+        let transfers = cluster.transfers(100, 500);
+        cluster.submit(1, 1, &transfers);
+        cluster.wait(ms(100));
     }
+    let block = cluster.propose();
+    cluster.wait(ms(3_000));
+    cluster.finalize(block.clone());
+    cluster.lag(0, ms(3_000), true);
+    cluster.wait(ms(2_000));
+
+    let vouched = cluster.vouches_by(0);
+    flood(&mut cluster, 1, 1, 10);
+    assert!(cluster.vouches_by(0) > vouched);
+    let last = cluster.sent_of("grant").filter(|it| it.from == 0).last().unwrap();
+    let Message::Grant(Grant { height, window_bytes }) = last.message else { unreachable!() };
+    assert!(height == block.height() && window_bytes >= first);
+}
+
+/// What is left of a window after the executor has lagged by each of these times, for 3 s each.
+fn percent_of_window_after(lags_s: &[u64], is_outrun: bool) -> u64 {
+    let mut cluster = four();
+    cluster.wait(ms(3_000));
+    let first = window(&cluster, 0);
+    for &lag_s in lags_s {
+        cluster.lag(0, ms(1_000 * lag_s), is_outrun);
+        (0..30).for_each(|_| cluster.run(ms(100)));
+    }
+    100 * window(&cluster, 0) / first
+}
+
+#[test]
+fn d2_an_executor_closes_windows_only_if_most_are_no_quicker_or_it_has_lost_too_much() {
+    assert!(percent_of_window_after(&[3], false) < 25);
+    assert_eq!(percent_of_window_after(&[3, 19], true), 100);
+    assert!(percent_of_window_after(&[3, 23], true) < 25);
 }
 
 /// Any stall makes an old block, and so can a lying leader.
 #[test]
 fn d4_windows_close_again_on_an_executor_that_falls_further_behind_after_a_backlog() {
-    for (executed_in_a_turn, is_gaining) in [(1, false), (3, true)] {
-        let mut cluster = four();
-        cluster.is_executing = false;
-        let mut waiting = VecDeque::from([cluster.propose()]);
-        cluster.wait(ms(3_000));
-        cluster.finalize(waiting[0].clone());
-        for turn in 0..40 {
-            for _ in 0..2 {
-                cluster.wait(ms(100));
-                waiting.push_back(cluster.propose());
-                cluster.finalize(waiting.back().unwrap().clone());
-            }
-            for block in waiting.drain(..if turn < 15 { 0 } else { executed_in_a_turn }) {
-                cluster.input(0, |machine, now, out| machine.on_executed(now, &block, out));
-            }
-        }
-        cluster.wait(ms(1_000));
-        let last = cluster.sent_of("grant").filter(|it| it.from == 0).last().unwrap();
-        let Message::Grant(Grant { height, .. }) = last.message else { unreachable!() };
-        assert_eq!(height >= waiting[0].height(), is_gaining);
-    }
+    assert!(percent_of_window_after(&[60, 58, 56], true) > 90);
+    assert!(percent_of_window_after(&[60, 58, 56, 62], true) < 25);
 }
 
 /// It refuses clients, so its uplink is idle while the others carry those and serve its backlog.
 #[test]
 fn d18_a_helper_that_catches_up_need_not_execute_parcels_before_it_takes_more() {
-    for (age, is_backlog) in [(ms(3_000), true), (ms(0), false)] {
+    for is_outrun in [true, false] {
         let mut cluster = four();
         cluster.is_executing = false;
-        let block = cluster.propose();
-        cluster.wait(age);
-        cluster.finalize(block);
+        cluster.lag(0, ms(3_000), is_outrun);
         for number in 0..100 {
             let transfers = cluster.transfers(40, 500);
             cluster.deliver(1, 0, Message::HandOff(Parcel { number, transfers }));
             cluster.run(ms(100));
         }
-        assert_eq!(cluster.sent_of("decline").count() == 0, is_backlog);
+        assert_eq!(cluster.sent_of("decline").count() == 0, is_outrun);
     }
+}
+
+#[test]
+fn d22_a_slow_member_puts_execution_off_while_batches_wait_and_not_without_limit() {
+    let mut cluster = four();
+    let delay_after = |cluster: &mut Cluster, lag_ms, tenths| {
+        cluster.lag(0, ms(lag_ms), true);
+        (0..tenths).for_each(|_| cluster.run(ms(100)));
+        cluster.input(0, |machine, now, _| Some(now.ledger.since(machine.executes_until(now)?)))
+    };
+    cluster.set_disk(0, Disk::Stuck);
+    flood(&mut cluster, 1, 1, 1);
+    assert_eq!(delay_after(&mut cluster, 1_000, 10), None, "when all are slow, none is");
+
+    let slow = SignerSet::from_iter([ValidatorIndex(0)]);
+    cluster.input(0, |machine, _, _| machine.set_slow_members(slow));
+    assert!(delay_after(&mut cluster, 1_000, 10) > Some(ms(1_800)));
+    assert!(cluster.input(0, |machine, _, _| machine.turns_clients_away()));
+    assert_eq!(delay_after(&mut cluster, 20_000, 2), None);
+    assert!(delay_after(&mut cluster, 3_000, 2) > Some(ms(3_000)));
+
+    cluster.set_disk(0, Disk::Prompt);
+    assert!(delay_after(&mut cluster, 3_000, 10) > Some(ms(2_000)), "it gains slowly");
+    assert_eq!(delay_after(&mut cluster, 0, 50), None);
 }
 
 /// Each liar first shows a quick push, and then dates every further one earlier.

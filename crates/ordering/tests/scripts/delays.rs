@@ -108,6 +108,17 @@ fn l12_a_member_stays_slow_for_a_while_after_it_has_become_quick() {
 }
 
 #[test]
+fn l12_a_member_that_is_quicker_only_for_being_spared_stays_slow() {
+    for (first_ms, slow) in [(600, vec![4]), (180, vec![])] {
+        let mut network = Network::local(7);
+        for own_ms in [first_ms].into_iter().chain([180; 20]) {
+            vouch(&mut network, |_, signer| ms(if signer == 4 { own_ms } else { 100 }));
+        }
+        assert_eq!(slow_members(&mut network), slow);
+    }
+}
+
+#[test]
 fn l12_nobody_is_slow_when_most_are() {
     let mut network = Network::local(7);
     vouch(&mut network, |_, signer| ms(if signer >= 3 { 600 } else { 10 }));

@@ -141,10 +141,16 @@ impl Chain {
         self.executed
     }
 
-    /// How far the block that the executor is working on is behind the newest, by their dates.
-    pub fn executor_lag(&self) -> Duration {
-        let oldest = self.unexecuted.front().filter(|_| self.executing > 0);
+    /// How far the oldest unexecuted block is behind the newest, by their dates.
+    pub fn execution_lag(&self) -> Duration {
+        let oldest = self.unexecuted.front();
         oldest.map_or(Duration::ZERO, |it| self.committed.timestamp.since(it.block.timestamp()))
+    }
+
+    /// Whether the executor waits for a batch.
+    pub fn lacks_batch(&self) -> bool {
+        let lacks = |oldest: &Unexecuted| !oldest.awaited.is_empty();
+        self.paused_until.is_none() && self.unexecuted.front().is_some_and(lacks)
     }
 
     pub fn synced(&self) -> Height {
@@ -277,10 +283,11 @@ impl Chain {
         self.unwritten.iter().take_while(|it| self.held_after.is_none_or(|last| it.height <= last))
     }
 
-    /// Starts whatever writes and executions can start.
+    /// Starts whatever writes can start, and the execution of blocks that are dated `until` at most.
     pub fn advance(
         &mut self,
         now: Uptime,
+        until: Timestamp,
         holds: impl Fn(&BatchDigest) -> bool,
         actions: &mut Vec<Action>,
     ) {
@@ -291,6 +298,7 @@ impl Chain {
         for next in self.unexecuted.iter_mut().take(MAX_EXECUTING).skip(self.executing) {
             if self.held_after.is_some_and(|it| it < next.block.height())
                 || !next.is_complete(&holds)
+                || until < next.block.timestamp()
             {
                 break;
             }
@@ -299,7 +307,7 @@ impl Chain {
             self.executing += 1;
         }
         if self.executing == self.unexecuted.len() {
-            self.tentative.advance(self.committed.height, holds, actions);
+            self.tentative.advance((self.committed.height, until), holds, actions);
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_protocol::{BatchDigest, Block, Height};
+use tidewater_protocol::{BatchDigest, Block, Height, Timestamp};
 
 use super::Unexecuted;
 use crate::{Action, Assignment};
@@ -53,12 +53,13 @@ impl TentativeBlocks {
     /// Gives the executor what can follow the committed blocks, all of which it must have.
     pub fn advance(
         &mut self,
-        committed: Height,
+        (committed, until): (Height, Timestamp),
         holds: impl Fn(&BatchDigest) -> bool,
         actions: &mut Vec<Action>,
     ) {
         while let Some(next) = self.voted.get_mut(self.given)
             && next.block.height() == committed.next() + self.given as u64
+            && next.block.timestamp() <= until
             && next.is_complete(&holds)
         {
             actions.push(Action::Execute(Assignment::Tentative(next.block.clone())));

@@ -19,7 +19,12 @@ fn three_commits() -> (Chain, Vec<Batch>) {
 
 fn advance(chain: &mut Chain, now: Uptime, held: &[Batch]) -> Vec<String> {
     let mut actions = Vec::new();
-    chain.advance(now, |digest| held.iter().any(|batch| batch.digest() == *digest), &mut actions);
+    chain.advance(
+        now,
+        Timestamp::NEVER,
+        |digest| held.iter().any(|batch| batch.digest() == *digest),
+        &mut actions,
+    );
     let describe = |action| match action {
         Action::Write(Write::Commit(commit)) => format!("write {}", commit.tip().height),
         Action::Write(Write::Blocks(blocks)) => format!("write {} ended", blocks.len()),

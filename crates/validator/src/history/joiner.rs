@@ -37,7 +37,7 @@ pub(crate) struct Joiner {
     /// The executed height at the last poll of all peers.
     polled_at: Height,
     /// Since when execution has stood still below a checkpoint that f+1 peers vouch for.
-    stalled_since: Option<Uptime>,
+    pub stalled_since: Option<Uptime>,
     is_stalled: bool,
     /// The latest from each peer that has answered a poll.
     offers: BTreeMap<ValidatorIndex, Vec<Offer>>,

@@ -75,7 +75,7 @@ impl Collector {
     pub fn new(committee: Arc<Committee>, me: ValidatorIndex, executed: Height) -> Self {
         Self {
             picker: PeerPicker::new(committee.size(), me),
-            race: Race::new(&committee),
+            race: Race::new(&committee, executed),
             anchored: committee.root().height,
             handed_over: Vec::new(),
             committee,
@@ -292,12 +292,7 @@ impl Collector {
         let own = shares.into_iter().take(MAX_HEIGHTS).filter(|it| it.share.signer == peer);
         for share in own {
             self.on_share(share, actions);
-            let height = share.statement.height;
-            let unexecuted = self.upcoming.get(&height).filter(|it| it.tentative.is_none());
-            // More than half, so that liars alone cannot make us turn clients away.
-            if unexecuted.is_some_and(|it| it.shares.signers().len() > self.committee.size() / 2) {
-                self.race.on_most_executed(now, height);
-            }
+            self.race.on_share(now, peer, share.statement.height);
         }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Height, Uptime};
+use tidewater_protocol::{Committee, Height, Uptime, ValidatorIndex};
 
 /// How long after most validators we may execute a block before we count as behind (C5). It is more
 /// than a client loses by being refused and going to a neighbour.
@@ -15,23 +15,40 @@ const MAX_LEAD: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub(crate) struct Race {
+    /// The highest block that each member says that it has executed, and that we have.
+    members: Vec<Height>,
+    own: Height,
     /// Blocks that we have not executed, and when most validators had said that they have.
     lost_at: BTreeMap<Height, Uptime>,
     max_lead: Duration,
 }
 
 impl Race {
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(committee: &Committee, own: Height) -> Self {
         let factor = committee.parameters().timeout_factor();
-        Self { lost_at: BTreeMap::new(), max_lead: MAX_LEAD.mul_f64((factor / 2.0).max(1.0)) }
+        let (members, lost_at) = (vec![own; committee.size()], BTreeMap::new());
+        Self { members, own, lost_at, max_lead: MAX_LEAD.mul_f64((factor / 2.0).max(1.0)) }
     }
 
-    pub(super) fn on_most_executed(&mut self, now: Uptime, height: Height) {
-        self.lost_at.entry(height).or_insert(now);
+    pub(super) fn on_share(&mut self, now: Uptime, member: ValidatorIndex, height: Height) {
+        let known = &mut self.members[member.as_usize()];
+        *known = height.max(*known);
+        // More than half, so that liars alone cannot make us turn clients away.
+        let is_lost =
+            || 2 * self.members.iter().filter(|&&it| it >= height).count() > self.members.len();
+        if self.lost_at.keys().next_back().unwrap_or(&self.own) < &height && is_lost() {
+            // What was lost long ago needs no time of its own.
+            let is_old = |since: &Uptime| now.since(*since) > self.max_lead;
+            while self.lost_at.values().nth(1).is_some_and(is_old) {
+                self.lost_at.pop_first();
+            }
+            self.lost_at.insert(height, now);
+        }
     }
 
     pub(super) fn on_executed(&mut self, height: Height) {
-        self.lost_at.remove(&height);
+        self.own = self.own.max(height);
+        self.lost_at.retain(|&lost, _| lost > height);
     }
 
     pub fn is_outrun(&self, now: Uptime) -> bool {

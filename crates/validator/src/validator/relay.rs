@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_dissemination as dissemination;
 use tidewater_ordering as ordering;
-use tidewater_protocol::{Block, Commit, Lane, Uptime, Verified, codec};
+use tidewater_protocol::{Block, Commit, Lane, Timestamp, Uptime, Verified, codec};
 
 use super::Validator;
 use crate::{Action, Event, Evidence, Job, Message, OwnLog, Read, Unsigned, VotingRecord, Write};
@@ -21,10 +21,22 @@ impl Validator {
             }
         }
         self.review_recovery();
-        self.chain.advance(now, |digest| self.dissemination.holds(digest), actions);
+        let until = self.dissemination.executes_until(self.now);
+        self.chain.advance(
+            now,
+            until.unwrap_or(Timestamp::NEVER),
+            |digest| self.dissemination.holds(digest),
+            actions,
+        );
+        // E14: a checkpoint is no help to an executor that only gives way.
+        self.joiner.stalled_since.take_if(|_| until.is_some() && !self.chain.lacks_batch());
         self.prove_prefix(actions);
         self.dissemination.set_short_of_signers(self.results.is_short_of_signers(now));
-        self.dissemination.set_execution_lag(self.chain.executor_lag());
+        self.dissemination.set_execution_lag(dissemination::ExecutionLag {
+            time: self.chain.execution_lag(),
+            lacks_batch: self.chain.lacks_batch(),
+            is_outrun: self.results.race.is_outrun(now),
+        });
         if let Some(ordering) = &mut self.ordering {
             self.dissemination.set_leader(ordering.next_proposer());
             let (committed, executed) = (self.chain.committed(), self.chain.executed());

@@ -331,6 +331,12 @@ impl Cluster {
         self.settle();
     }
 
+    /// Tells a validator how far its executor is behind, and whether most others are ahead of it.
+    pub fn lag(&mut self, at: u16, time: Duration, is_outrun: bool) {
+        let lag = tidewater_dissemination::ExecutionLag { time, lacks_batch: false, is_outrun };
+        self.input(at, |machine, _, _| machine.set_execution_lag(lag));
+    }
+
     pub fn status(&self, at: u16) -> Status {
         self.nodes[usize::from(at)].machine.status()
     }

@@ -1,0 +1,64 @@
+//! How far execution lags, how much of that counts as a wait (D2), and when it is put off (D22).
+//!
+//! A quorum needs a member's disk and its votes, but receipts need only f+1 executors (R1). So an
+//! executor that is slower than most holds nobody up, until it has lost so much that a handover would.
+
+use std::time::Duration;
+
+use crate::limits::Limits;
+
+/// The most that such an executor may lose. One that is three times as fast as the load, as P6
+/// assumes, then keeps a handover waiting for 7 s.
+const LONGEST_LOSS: Duration = Duration::from_secs(20);
+
+/// What the rest of the validator says of its executor.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ExecutionLag {
+    /// How far apart the dates are of the committed blocks that are not executed.
+    pub time: Duration,
+    /// Whether the oldest of them lacks a batch. Liars can cause that.
+    pub lacks_batch: bool,
+    /// Whether most validators have executed it.
+    pub is_outrun: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Execution {
+    lag: ExecutionLag,
+    /// What the lag has grown by. It has a bound, so that one who was away owes nothing for that.
+    loss: Duration,
+    /// How old a block must be before it is executed, if execution is put off.
+    pub delay: Option<Duration>,
+}
+
+impl Execution {
+    pub fn set_lag(&mut self, lag: ExecutionLag, limits: &Limits) {
+        let loss = (self.loss + lag.time).saturating_sub(self.lag.time);
+        (self.lag, self.loss) = (lag, loss.min(LONGEST_LOSS + limits.horizon));
+    }
+
+    /// The part of the lag that flow control is to shorten.
+    pub fn wait(&self, is_slow: bool) -> Duration {
+        if is_slow || self.lag.is_outrun || self.lag.lacks_batch {
+            self.loss.saturating_sub(LONGEST_LOSS)
+        } else {
+            self.lag.time
+        }
+    }
+
+    /// Lets `time` pass, in which batches have waited so long at a slow member. The executor gives
+    /// way quickly and gains slowly, since a burst of it would make them wait again.
+    pub fn pass(&mut self, time: Duration, wait: Option<Duration>, limits: &Limits) {
+        let wait = wait.filter(|wait| !wait.is_zero() && self.lag.time < LONGEST_LOSS);
+        let delay = wait.map(|wait| {
+            let ease = limits.bearable_wait().div_duration_f64(wait);
+            let (delay, lag) = (self.delay.unwrap_or_default(), self.lag.time);
+            if ease < 1.0 {
+                (delay.max(lag) + time.mul_f64(1.0 - ease * ease)).min(lag + limits.horizon)
+            } else {
+                delay.saturating_sub(time.mul_f64(ease.sqrt().sqrt() - 1.0))
+            }
+        });
+        self.delay = delay.filter(|delay| !delay.is_zero());
+    }
+}
