@@ -197,6 +197,7 @@ impl Executor {
     fn finalize(&mut self, block: Arc<Block>) -> Executed {
         let Tentative { executed, records, junk_bytes, skipped, ends_cut } =
             self.tentative.pop_front().expect("the block has been executed");
+        self.shared.upcoming.on_executed(block.timestamp());
         let results = *executed.results();
         let certified = self.shared.found(self.shared.stored_signatures(results.height));
         {

@@ -23,7 +23,8 @@ impl Disk {
 
     pub fn carry(&mut self, now: Timestamp, size_bytes: f64) {
         if let Some(bytes_per_s) = self.bytes_per_s {
-            self.free_at = self.free_at.max(now) + Duration::from_secs_f64(size_bytes / bytes_per_s);
+            self.free_at =
+                self.free_at.max(now) + Duration::from_secs_f64(size_bytes / bytes_per_s);
         }
     }
 
