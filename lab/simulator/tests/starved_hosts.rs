@@ -137,3 +137,25 @@ fn the_report_tells_the_refused_from_the_accepted_under_overload() {
         .map(|waits| waits.if_any().expect("there are some of each").quantile(0.5));
     assert!(refusal_ms < accepted_ms, "{refusal_ms} and {accepted_ms}");
 }
+
+/// Until the crash, no quorum needs the starved hosts, and they lose more than they can spare.
+#[test]
+fn survivors_that_could_not_keep_up_before_the_crash_do_not_stop_payments() {
+    let worse = "[[fault]]\nat_s = 2\nfor_s = 5\nkind = 'slow-cpu'\nwho = 'others:3'\namount = 55";
+    for seed in 0..2 {
+        let mut scenario = third_down().1;
+        scenario.seed = seed;
+        scenario.faults.faults.extend(FaultPlan::parse_for(worse, 13).unwrap().faults);
+        let run = sound(&scenario);
+        let p99_s = run.wait_s(0.99, run.sent_in(13.0..20.0));
+        assert!(run.longest_stall.as_secs() < 3 && p99_s < 2.5, "{:?}, {p99_s}", run.longest_stall);
+    }
+}
+
+/// Their disks have room for the log, but for only half of the chunks, cuts and archive as well.
+#[test]
+fn survivors_with_thin_disks_put_execution_off_and_not_the_load() {
+    let run = sound(&third_down().1.with_thin_disks(230e6));
+    let p99_s = run.wait_s(0.99, run.sent_in(13.0..20.0));
+    assert!(p99_s < 2.5, "{p99_s}");
+}

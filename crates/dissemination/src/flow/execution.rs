@@ -54,7 +54,9 @@ impl Execution {
             let ease = limits.bearable_wait().div_duration_f64(wait);
             let (delay, lag) = (self.delay.unwrap_or_default(), self.lag.time);
             if ease < 1.0 {
-                (delay.max(lag) + time.mul_f64(1.0 - ease * ease)).min(lag + limits.horizon)
+                // With no block to hold back, a longer delay would only hold back later ones.
+                let longest = if lag.is_zero() { delay.max(limits.horizon) } else { LONGEST_LOSS };
+                (delay.max(lag) + time.mul_f64(1.0 - ease * ease)).min(longest)
             } else {
                 delay.saturating_sub(time.mul_f64(ease.sqrt().sqrt() - 1.0))
             }

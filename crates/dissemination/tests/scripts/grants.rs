@@ -345,10 +345,13 @@ fn d20_nothing_is_held_back_of_what_more_than_f_authors_send() {
 fn d20_a_batch_that_is_certified_meanwhile_takes_no_more_room() {
     let mut cluster = four();
     cluster.set_disk(0, Disk::Stuck);
-    for _ in 0..30 {
+    for _ in 0..100 {
         let transfers = cluster.transfers(190, 500);
         cluster.submit(1, 1, &transfers);
         cluster.wait(ms(100));
+        if cluster.status(0).intake_bytes > 0 {
+            break;
+        }
     }
     assert!(cluster.status(0).intake_bytes > 0);
     cluster.commit();
