@@ -21,7 +21,7 @@ use tidewater_validator::{Action, Assignment, Input, Job, Write};
 
 pub use self::cpu::ThreadTime;
 use self::cpu::{Cpu, STEP_US};
-use self::disk::{Disk, UPKEEP_BYTES_PER_BYTE};
+use self::disk::Disk;
 use self::neighbours::Neighbours;
 use self::stages::Stages;
 use self::thread::Thread;
@@ -58,7 +58,7 @@ pub struct Machine {
     id: HostId,
     committee: Arc<Committee>,
     cpu: Cpu<Next>,
-    pub disk: Disk,
+    pub disk: Option<Disk>,
     traffic: Traffic,
     workers: Workers,
     neighbours: Neighbours,
@@ -175,9 +175,6 @@ impl Machine {
             Assignment::Confirm(_) => costs::STORING_PART,
         };
         let batches = assignment.block().batches().iter();
-        let size_bytes: f64 = batches.clone().map(|it| f64::from(it.size_bytes)).sum();
-        let upkeep_bytes = UPKEEP_BYTES_PER_BYTE * part * size_bytes * world.scenario.weight();
-        self.disk.carry(world.now(), upkeep_bytes);
         let count: f64 = batches.map(|it| f64::from(it.transfer_count)).sum();
         let transfers = part * count * world.scenario.weight();
         self.spend(Thread::Executor, costs::EXECUTE.of(transfers), Task::Execute);
@@ -199,7 +196,7 @@ impl Machine {
         let size = |it: &Write| if let Write::Batch(it) = it { it.payload().len() } else { 0 };
         let size_bytes = writes.iter().map(size).sum::<usize>() as f64 * world.scenario.weight();
         self.spend(Thread::Log, costs::LOG.of(size_bytes), Task::AwaitDisk(Task::SyncLog.into()));
-        self.disk.carry(world.now(), size_bytes);
+        self.disk.iter_mut().for_each(|disk| disk.on_logged(world.now(), size_bytes));
         self.log_written_at = world.now();
     }
 
