@@ -237,6 +237,11 @@ impl Peers {
         all.filter(|(_, average)| !average.excess(median).is_zero()).map(|it| it.0).collect()
     }
 
+    /// Whether we were one of those at our last ping.
+    pub fn is_slow(&self) -> bool {
+        !self.excess_delay.is_zero()
+    }
+
     fn median_delay(&self, now: Uptime) -> Duration {
         median(self.average_delays(now).map(|(_, average)| average).chain(self.own_average.delay))
     }

@@ -72,6 +72,8 @@ impl Stater {
     /// The next proposer has had no statement, and nothing that the last one claimed counts for it.
     pub fn on_new_turn(&mut self) {
         (self.has_news, self.block, self.unanswered_since) = (true, Rank::default(), None);
+        // It proposes as soon as it has the votes, so our word must leave with ours.
+        self.next_at = Uptime(0);
     }
 
     pub fn block_at(&self) -> Uptime {
@@ -139,6 +141,10 @@ impl Stater {
     /// Keeping to that beat, with a little to spare, saves up to half a tick on average.
     fn next_beat(&self, view: &View) -> Uptime {
         let tick = view.timing.block_interval();
+        // A slow member misses any beat, and a bare quorum would then wait a whole tick for its word.
+        if view.peers.is_slow() {
+            return view.now + spare(tick);
+        }
         let lead = view.leader_round_trip().unwrap_or_default() + spare(tick);
         let earliest = view.now + tick / 2;
         let tick_us = tick.as_micros().max(1);
