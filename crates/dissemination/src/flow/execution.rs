@@ -29,6 +29,8 @@ pub(crate) struct Execution {
     loss: Duration,
     /// How old a block must be before it is executed, if execution is put off.
     pub delay: Option<Duration>,
+    /// Whether that delay grows. Nothing is fetched then: pushes come first, and may yet bring it.
+    pub gives_way: bool,
 }
 
 impl Execution {
@@ -50,10 +52,11 @@ impl Execution {
     /// way quickly and gains slowly, since a burst of it would make them wait again.
     pub fn pass(&mut self, time: Duration, wait: Option<Duration>, limits: &Limits) {
         let wait = wait.filter(|wait| !wait.is_zero() && self.lag.time < LONGEST_LOSS);
+        self.gives_way = wait.is_some_and(|wait| wait > limits.bearable_wait());
         let delay = wait.map(|wait| {
             let ease = limits.bearable_wait().div_duration_f64(wait);
             let (delay, lag) = (self.delay.unwrap_or_default(), self.lag.time);
-            if ease < 1.0 {
+            if self.gives_way {
                 // With no block to hold back, a longer delay would only hold back later ones.
                 let longest = if lag.is_zero() { delay.max(limits.horizon) } else { LONGEST_LOSS };
                 (delay.max(lag) + time.mul_f64(1.0 - ease * ease)).min(longest)

@@ -431,7 +431,7 @@ impl Dissemination {
         self.start_checks(step);
         self.start_late_checks(step);
         self.collector.start_job(step, &self.committee);
-        let may_ask = self.writes.has_room() && !self.stands_aside;
+        let may_ask = self.writes.has_room() && !self.stands_aside && !self.execution.gives_way;
         self.fetcher.advance(step, &self.presence, may_ask);
         self.server.advance(step, self.controller.wait(), self.presence.is_slow(self.limits.me));
         self.next_wake = self.earliest_timer(now);
