@@ -7,7 +7,7 @@ use tidewater_protocol::Parameters;
 const FIRST_BYTES_PER_S_AND_CORE: f64 = 25_000_000.0;
 
 /// What follows from the operator's settings. Everything else follows from genesis.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Config {
     /// The most that waits for a batch.
     pub queue_bytes: u64,
@@ -30,14 +30,16 @@ pub struct Config {
     pub least_read_bytes: u64,
     /// The least rate that a window is sized for (D2).
     pub first_capacity_bytes_per_s: u64,
+    /// What the validator has to itself. It may be less than one.
+    pub cores: f64,
 }
 
 impl Config {
     /// The same for a validator that has this many cores, which may be less than one.
     pub fn for_cores(self, cores: f64) -> Self {
         // Votes and the fixed costs of batches take half of a single core.
-        let cores = cores * cores.clamp(1.0, 2.0) / 2.0;
-        Self { first_capacity_bytes_per_s: (cores * FIRST_BYTES_PER_S_AND_CORE) as u64, ..self }
+        let bytes_per_s = cores * cores.clamp(1.0, 2.0) / 2.0 * FIRST_BYTES_PER_S_AND_CORE;
+        Self { first_capacity_bytes_per_s: bytes_per_s as u64, cores, ..self }
     }
 
     /// Every limit on memory, for changing them all alike.
@@ -92,6 +94,7 @@ impl Default for Config {
             serve_bytes_per_s: 64_000_000,
             least_read_bytes: 4_096,
             first_capacity_bytes_per_s: 0,
+            cores: 0.0,
         }
         .for_cores(Parameters::USUAL_CORES)
     }

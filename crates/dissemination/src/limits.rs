@@ -17,6 +17,10 @@ const HORIZON_BEYOND_INTERVALS: Duration = Duration::from_millis(1_250);
 /// A step is at least one interval of each kind, so on small machines all grow in proportion.
 const STEPS: u32 = 4;
 
+/// A block interval that carries so many full batches costs mostly for its bytes. To lengthen it would
+/// save little, and bring the work in bursts (D2).
+const FULL_BATCHES_FOR_A_TICK: u64 = 10;
+
 /// No batch is late sooner than this, so an author seals at most two bundles a second (D9).
 pub(crate) const LEAST_LATE_AFTER: Duration = Duration::from_millis(500);
 /// An author may need two such waits to replace its checkers (D8), and then two of the longest block
@@ -49,6 +53,10 @@ pub(crate) struct Limits {
     pub quorum_delay: Duration,
     /// How long the pushes of half of the authors wait on their way to us (D2).
     pub lateness: Duration,
+    /// Whether we are a slow member (D21).
+    pub is_slow: bool,
+    /// What has lately been committed (D2).
+    pub carried_bytes_per_s: u64,
     /// A batch that is sealed whole block intervals after this waits least for a block.
     pub beat: Option<Timestamp>,
     pub epoch: Epoch,
@@ -85,6 +93,8 @@ impl Limits {
             quorum_round_trip: Duration::ZERO,
             quorum_delay: Duration::ZERO,
             lateness: Duration::ZERO,
+            is_slow: false,
+            carried_bytes_per_s: 0,
             beat: None,
             epoch: committee.epoch(),
             me,
@@ -149,12 +159,19 @@ impl Limits {
         self.horizon / STEPS
     }
 
-    /// The wait at which half of the widest window is granted (D2).
-    pub fn halving_wait(&self) -> Duration {
-        self.step() / 2
+    /// The wait at which half of the widest window is granted, if batches take `elsewhere` apart from it
+    /// (D2). A short one keeps an overload's queue short. But over a long trip work comes in waves,
+    /// and on few cores it takes longer, so that it waits although there is room for more.
+    pub fn halving_wait(&self, elsewhere: Duration) -> Duration {
+        if self.is_slow {
+            return self.step();
+        }
+        let for_trip = elsewhere.div_duration_f64(self.horizon).powi(3);
+        let for_cores = 1.0 / self.config.cores.min(Parameters::USUAL_CORES);
+        self.step().mul_f64(for_trip.max(for_cores).min(1.0) / 2.0)
     }
 
-    /// The wait beyond which a slow member puts execution off (D22). That halves no window yet.
+    /// The wait beyond which a slow member puts execution off (D22). Its window has hardly shrunk then.
     pub fn bearable_wait(&self) -> Duration {
         self.step() / 3
     }
@@ -162,7 +179,11 @@ impl Limits {
     /// What is added to the intervals of batches and of blocks (D2). Each has a fixed cost, which
     /// falls on the slowest of the quorum whoever makes it.
     pub fn pace(&self) -> Duration {
-        self.quorum_delay.saturating_sub(self.patience()).min(self.step() / 2)
+        let enough_bytes = FULL_BATCHES_FOR_A_TICK * self.max_batch_bytes;
+        let enough = Duration::from_secs(enough_bytes)
+            / self.carried_bytes_per_s.clamp(1, u32::MAX.into()) as u32;
+        let longest = enough.saturating_sub(self.block_interval).min(self.step() / 2);
+        self.quorum_delay.saturating_sub(self.patience()).min(longest)
     }
 
     /// How long a transfer takes from its arrival to its execution while room is scarce (D1): a

@@ -20,6 +20,8 @@ const HORIZONS: f64 = 3.0;
 #[derive(Clone, Copy, Debug)]
 pub struct Controller {
     bytes_per_s: f64,
+    /// How old batches have lately been at their commit.
+    trip: Duration,
     committed_at: Uptime,
     wait: Duration,
     /// The part of the widest window that is granted.
@@ -31,6 +33,7 @@ impl Controller {
     pub(crate) fn new(now: Uptime) -> Self {
         Self {
             bytes_per_s: 0.0,
+            trip: Duration::ZERO,
             committed_at: now,
             wait: Duration::ZERO,
             share: 1.0,
@@ -41,6 +44,10 @@ impl Controller {
     /// How long batches have lately waited.
     pub(crate) fn wait(&self) -> Duration {
         self.wait
+    }
+
+    pub(crate) fn bytes_per_s(&self) -> u64 {
+        self.bytes_per_s as u64
     }
 
     /// Whether work has lately hardly waited, so that more can be done than was granted (D20).
@@ -68,8 +75,10 @@ impl Controller {
         // Nor does the backlog of a catch-up or an outage, which was checked and stored long ago.
         if age < limits.timely_within() {
             let memory = 2 * limits.horizon;
-            self.bytes_per_s = (self.bytes_per_s * memory.as_secs_f64() + size_bytes as f64)
-                / (memory + time).as_secs_f64();
+            let all_bytes = self.bytes_per_s * memory.as_secs_f64() + size_bytes as f64;
+            let news = size_bytes as f64 / all_bytes.max(1.0);
+            self.trip = self.trip.mul_f64(1.0 - news) + age.mul_f64(news);
+            self.bytes_per_s = all_bytes / (memory + time).as_secs_f64();
         }
     }
 
@@ -85,7 +94,7 @@ impl Controller {
         let weight = |memory: Duration| time.div_duration_f64(memory).min(1.0);
         let news = weight(limits.step());
         self.wait = self.wait.mul_f64(1.0 - news) + wait.mul_f64(news);
-        let halving_wait = limits.halving_wait();
+        let halving_wait = limits.halving_wait(self.trip.saturating_sub(self.wait));
         let share = halving_wait.div_duration_f64(halving_wait + self.wait);
         self.share += (share - self.share) * weight(limits.horizon);
         time

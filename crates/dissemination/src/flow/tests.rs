@@ -27,10 +27,15 @@ fn subject() -> Subject {
 }
 
 impl Control for Subject {
-    fn tick(&mut self, now_s: f64, wait_s: f64, executed_bytes: f64) -> f64 {
+    fn tick(&mut self, now_s: f64, wait_s: f64, (executed_bytes, age_s): (f64, f64)) -> f64 {
         let (Self(controller, limits), now) = (self, START_UPTIME + Duration::from_secs_f64(now_s));
         if executed_bytes > 0.0 {
-            controller.on_committed(now, executed_bytes as u64, Duration::ZERO, limits);
+            controller.on_committed(
+                now,
+                executed_bytes as u64,
+                Duration::from_secs_f64(age_s),
+                limits,
+            );
         }
         if controller.wants_wait(now, limits) {
             controller.on_wait(now, Duration::from_secs_f64(wait_s), limits);

@@ -32,10 +32,6 @@ impl Dissemination {
         delay.map(|delay| now.ledger - delay)
     }
 
-    pub(super) fn is_slow(&self) -> bool {
-        self.presence.is_slow(self.limits.me)
-    }
-
     /// How long peers' batches have lately waited here (D2).
     pub fn wait(&self) -> Duration {
         self.controller.wait()
@@ -45,7 +41,7 @@ impl Dissemination {
     pub(super) fn wait_at(&self, now: Uptime) -> Duration {
         let oldest = [self.intake.oldest_check(), self.writes.oldest()].into_iter().flatten();
         let inside: Duration = oldest.map(|since| now.since(since)).sum();
-        self.limits.lateness + inside + self.execution.wait(self.is_slow())
+        self.limits.lateness + inside + self.execution.wait(self.limits.is_slow)
     }
 
     /// What the next epoch starts from.
@@ -87,7 +83,7 @@ impl Dissemination {
             *used.select_nth_unstable(self.limits.size - self.committee.one_honest()).1;
         self.limits.lateness = self.intake.lateness(step.now, &step.limits);
         let time = self.controller.on_wait(step.now, self.wait_at(step.now), &step.limits);
-        self.execution.pass(time, self.is_slow().then(|| self.wait()), &step.limits);
+        self.execution.pass(time, self.limits.is_slow.then(|| self.wait()), &step.limits);
         if self.granter.is_news(self.grant().window_bytes) {
             self.send_grants(step, 0);
         }
@@ -102,6 +98,7 @@ impl Dissemination {
                 self.granter.batch_committed(author, header);
             }
         }
+        self.limits.carried_bytes_per_s = self.controller.bytes_per_s();
         self.committed = block.height();
         self.send_grants(step, step_bytes(self.grant().window_bytes));
     }

@@ -329,6 +329,7 @@ impl Dissemination {
     /// Names the members that are far slower than most. A quorum may need them at any moment, so they
     /// are spared all else (D21).
     pub fn set_slow_members(&mut self, slow: SignerSet) {
+        self.limits.is_slow = slow.contains(self.limits.me);
         self.presence.slow = slow;
     }
 
@@ -340,7 +341,7 @@ impl Dissemination {
     /// Whether we are slow, and have transfers under way or put execution off. Our clients are then
     /// better served elsewhere (D21).
     pub fn turns_clients_away(&self) -> bool {
-        self.is_slow() && (!self.author.is_idle() || self.execution.delay.is_some())
+        self.limits.is_slow && (!self.author.is_idle() || self.execution.delay.is_some())
     }
 
     /// Says when the last block came, and how soon a block could come that holds each signer's word
@@ -433,7 +434,7 @@ impl Dissemination {
         self.collector.start_job(step, &self.committee);
         let may_ask = self.writes.has_room() && !self.stands_aside && !self.execution.gives_way;
         self.fetcher.advance(step, &self.presence, may_ask);
-        self.server.advance(step, self.controller.wait(), self.presence.is_slow(self.limits.me));
+        self.server.advance(step, self.controller.wait(), self.limits.is_slow);
         self.next_wake = self.earliest_timer(now);
         answer
     }

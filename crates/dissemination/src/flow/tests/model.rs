@@ -15,8 +15,9 @@ const WIRE_TICKS: usize = 10;
 
 /// What is tested. Times are seconds from the start.
 pub trait Control {
-    /// Takes the wait of the oldest work and what has been executed, and gives each author's window.
-    fn tick(&mut self, now_s: f64, wait_s: f64, executed_bytes: f64) -> f64;
+    /// Takes the wait of the oldest work and what has been executed with its age, and gives each
+    /// author's window.
+    fn tick(&mut self, now_s: f64, wait_s: f64, executed: (f64, f64)) -> f64;
 }
 
 /// Rates are bytes a second, and each may change with the time.
@@ -42,6 +43,7 @@ struct Moment {
 
 /// What all authors sent in one tick.
 struct Wave {
+    sent_s: f64,
     due_s: f64,
     bytes: Vec<f64>,
     unserved_bytes: f64,
@@ -62,7 +64,7 @@ impl Model {
     pub fn run(&self, control: &mut impl Control, seconds: f64) -> Record {
         let (mut queue, mut served) = (VecDeque::<Wave>::new(), VecDeque::<Wave>::new());
         let mut unexecuted = vec![0.0; self.authors];
-        let first_window = control.tick(0.0, 0.0, 0.0);
+        let first_window = control.tick(0.0, 0.0, (0.0, 0.0));
         let mut grants = VecDeque::from(vec![(first_window, unexecuted.clone()); WIRE_TICKS]);
         let mut window = first_window;
         let tick = |tick: usize| {
@@ -80,7 +82,7 @@ impl Model {
                 bytes.push(sent);
             }
             let (due_s, unserved_bytes) = (now_s + WIRE_TICKS as f64 * TICK_S, bytes.iter().sum());
-            queue.push_back(Wave { due_s, bytes, unserved_bytes });
+            queue.push_back(Wave { sent_s: now_s, due_s, bytes, unserved_bytes });
 
             let mut service_bytes = (self.service)(now_s) * TICK_S;
             while let Some(wave) = queue.front_mut().filter(|it| it.due_s <= now_s) {
@@ -90,13 +92,14 @@ impl Model {
                 let Some(done) = queue.pop_front_if(|it| it.unserved_bytes <= 0.0) else { break };
                 served.push_back(Wave { due_s: now_s + (self.outside_s)(now_s), ..done });
             }
-            let mut executed = vec![0.0; self.authors];
+            let (mut executed, mut age_s) = (vec![0.0; self.authors], 0.0);
             while let Some(wave) = served.pop_front_if(|it| it.due_s <= now_s) {
+                age_s = now_s - wave.sent_s;
                 executed.iter_mut().zip(wave.bytes).for_each(|(sum, bytes)| *sum += bytes);
             }
             let wait_s = queue.front().map_or(0.0, |oldest| (now_s - oldest.due_s).max(0.0));
             let honest_bytes = executed[self.liars..].iter().sum();
-            window = control.tick(now_s, wait_s, executed.iter().sum());
+            window = control.tick(now_s, wait_s, (executed.iter().sum(), age_s));
             grants.push_back((window, executed));
             Moment { wait_s, honest_bytes, refused_bytes }
         };
