@@ -25,7 +25,9 @@ pub struct ExecutionLag {
 #[derive(Default)]
 pub(crate) struct Execution {
     lag: ExecutionLag,
-    /// What the lag has grown by. It has a bound, so that one who was away owes nothing for that.
+    /// How much more has been committed than executed, as time at the rate of that moment. The lag would
+    /// answer a smaller window only once the executor got there. This has a bound, so that one who was
+    /// away owes nothing for that.
     loss: Duration,
     /// How old a block must be before it is executed, if execution is put off.
     pub delay: Option<Duration>,
@@ -34,9 +36,16 @@ pub(crate) struct Execution {
 }
 
 impl Execution {
-    pub fn set_lag(&mut self, lag: ExecutionLag, limits: &Limits) {
-        let loss = (self.loss + lag.time).saturating_sub(self.lag.time);
-        (self.lag, self.loss) = (lag, loss.min(LONGEST_LOSS + limits.horizon));
+    pub fn set_lag(&mut self, lag: ExecutionLag) {
+        (self.lag, self.loss) = (lag, self.loss.min(lag.time));
+    }
+
+    pub fn on_committed(&mut self, size_bytes: u64, limits: &Limits) {
+        self.loss = (self.loss + time_for(size_bytes, limits)).min(LONGEST_LOSS + limits.horizon);
+    }
+
+    pub fn on_executed(&mut self, size_bytes: u64, limits: &Limits) {
+        self.loss = self.loss.saturating_sub(time_for(size_bytes, limits));
     }
 
     /// The part of the lag that flow control is to shorten.
@@ -66,4 +75,9 @@ impl Execution {
         });
         self.delay = delay.filter(|delay| !delay.is_zero());
     }
+}
+
+fn time_for(size_bytes: u64, limits: &Limits) -> Duration {
+    let bytes_per_s = limits.carried_bytes_per_s.max(limits.rate_bytes_per_s);
+    Duration::from_secs_f64(size_bytes as f64 / bytes_per_s as f64)
 }

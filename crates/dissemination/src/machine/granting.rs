@@ -22,7 +22,7 @@ impl Dissemination {
 
     /// Says how far the executor is behind the chain.
     pub fn set_execution_lag(&mut self, lag: ExecutionLag) {
-        self.execution.set_lag(lag, &self.limits);
+        self.execution.set_lag(lag);
     }
 
     /// The latest date of a block that the executor may have, if a quorum may be waiting for us and
@@ -94,6 +94,7 @@ impl Dissemination {
         for header in block.batches() {
             let age = step.clocks.ledger.since(header.not_before);
             self.controller.on_committed(step.now, counted_batch_bytes(header), age, &step.limits);
+            self.execution.on_committed(counted_batch_bytes(header), &step.limits);
             if let Some(author) = self.limits.author_of(header) {
                 self.granter.batch_committed(author, header);
             }

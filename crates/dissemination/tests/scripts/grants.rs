@@ -420,30 +420,43 @@ fn d4_a_backlog_closes_no_window_and_holds_no_live_push_back() {
     assert!(height == block.height() && window_bytes >= first);
 }
 
-/// What is left of a window after the executor has lagged by each of these times, for 3 s each.
-fn percent_of_window_after(lags_s: &[u64], is_outrun: bool) -> u64 {
-    let mut cluster = four();
-    cluster.wait(ms(3_000));
-    let first = window(&cluster, 0);
-    for &lag_s in lags_s {
-        cluster.lag(0, ms(1_000 * lag_s), is_outrun);
-        (0..30).for_each(|_| cluster.run(ms(100)));
-    }
-    100 * window(&cluster, 0) / first
-}
-
 #[test]
-fn d2_an_executor_closes_windows_only_if_most_are_no_quicker_or_it_has_lost_too_much() {
-    assert!(percent_of_window_after(&[3], false) < 25);
-    assert_eq!(percent_of_window_after(&[3, 19], true), 100);
-    assert!(percent_of_window_after(&[3, 23], true) < 25);
+fn d2_an_executors_lag_closes_windows_only_if_most_are_no_quicker() {
+    for is_outrun in [false, true] {
+        let mut cluster = four();
+        cluster.wait(ms(3_000));
+        let first = window(&cluster, 0);
+        cluster.lag(0, ms(3_000), is_outrun);
+        (0..30).for_each(|_| cluster.run(ms(100)));
+        assert_eq!(window(&cluster, 0) > first / 4, is_outrun);
+    }
 }
 
 /// Any stall makes an old block, and so can a lying leader.
 #[test]
 fn d4_windows_close_again_on_an_executor_that_falls_further_behind_after_a_backlog() {
-    assert!(percent_of_window_after(&[60, 58, 56], true) > 90);
-    assert!(percent_of_window_after(&[60, 58, 56, 62], true) < 25);
+    let (mut cluster, mut waiting) = (four(), VecDeque::new());
+    cluster.is_executing = false;
+    // Each second's block has a second of the rate cap.
+    let mut waits_after = |seconds, executed_in_each| {
+        for _ in 0..seconds {
+            let header = *cluster.batch(1, 2_000).header();
+            cluster.certified.push((1, cluster.network.certify(header).into_inner()));
+            waiting.push_back(cluster.propose());
+            cluster.finalize(waiting.back().unwrap().clone());
+            for block in waiting.drain(..executed_in_each) {
+                cluster.input(0, |machine, now, out| machine.on_executed(now, &block, out));
+            }
+            cluster.lag(0, ms(1_000) * waiting.len() as u32, true);
+            cluster.wait(ms(1_000));
+        }
+        cluster.status(0).wait > ms(500)
+    };
+    assert!(!waits_after(18, 0), "it may lose so much");
+    assert!(waits_after(42, 0));
+    assert!(!waits_after(4, 2), "it owes nothing for the rest of its backlog");
+    assert!(!waits_after(10, 1));
+    assert!(waits_after(8, 0));
 }
 
 /// It refuses clients, so its uplink is idle while the others carry those and serve its backlog.
