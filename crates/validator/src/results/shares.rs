@@ -20,10 +20,6 @@ impl Shares {
         self.0.get(&vote.basis)?.get(&signer).copied().filter(|signed| signed.statement == vote)
     }
 
-    pub fn signers(&self) -> SignerSet {
-        self.0.values().flat_map(BTreeMap::keys).copied().collect()
-    }
-
     /// The shares for `vote`, if they are enough without those of `liars`.
     pub fn full_tally(
         &self,
