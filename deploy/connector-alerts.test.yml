@@ -10,6 +10,8 @@ tests:
         values: 1x20 0x20
       - series: tidewater_connector_ready
         values: 1x20 0x20
+      - series: tidewater_connector_directory_left_seconds
+        values: 2000000x20 200000x20
       - series: tidewater_connector_webhook_failing
         values: 0x20 1x20
       - series: tidewater_connector_calls_total{path="/v1/payments", status="200"}
@@ -22,4 +24,4 @@ tests:
         exp_samples: []
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 40m
-        exp_samples: [{ labels: "{}", value: 4 }]
+        exp_samples: [{ labels: "{}", value: 5 }]

@@ -41,3 +41,10 @@ groups:
           description: >-
             Their messages name the cause. Check the network with `tidewater status`, then the signers and
             the database. Callers must repeat each payment with the same key.
+
+      - alert: TidewaterDirectoryExpires
+        expr: tidewater_connector_directory_left_seconds < 3 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "The directory of firms expires within three days. No other firm is called or heard after that."
+          description: "Get a new file from its publisher, and put it in the place of the old one."

@@ -31,6 +31,15 @@ The firms that are asked keep no state at all: they check, ask their bank, sign 
 | Notices of holds among the movements | A program that takes all but debits for credits would book them. They are a list of their own in the page. |
 | A second implementation in Java | The gateway asks its bank's connector for the signatures. |
 
+## What a second tester found
+
+| fault | cause and fix |
+|---|---|
+| A firm could get a provider's signature on an order with a deadline years ahead, and so a free option. | We had trusted the validators' limit of 60 s. But that counts from the submission. The signer now applies it too. |
+| A bank that settled 50 pesos of a hold got 850. | `amount` was the first leg's, as it had been when the connector's holds had one. It now needs its currency, if the hold has several. |
+| Anybody could put `refund_of` into a bank's feed, by a memo. | We had guarded the details' hash against that, and not this. Both now need the wallet's signature, which needs a true original. |
+| All firms would stop at the same second, when the directory expired, without a warning. | It has a gauge and an alert. |
+
 ## Speed
 
 `scripts/bench/bench-corridor`, with release builds. Four validators, three connectors and the banks shared three cores of a machine whose load was 30 to 70. The banks accept at once. The first version, 64d1a580, ran once to its end, and the last three times.
@@ -64,4 +73,4 @@ Random changes to sound inputs found no fault: 200,000 proposals, 20,000 calls, 
 - Without a validator, a bank hears only of holds that a connector proposes, and only if the payer repeats its call until that is answered.
 - A hold with 16 different wallets in its legs has no number left in the feed for a 17th as its resolver.
 - A repeat within 10 s asks the banks again, since the book's copy may be that old. To read it anew would cost each payment a round trip.
-- No recall, no quote by the amount that is to arrive, no limit on a listed firm's calls, and no alert before a directory expires.
+- No recall, no quote by the amount that is to arrive, and no limit on a listed firm's calls.

@@ -58,7 +58,7 @@ pub(crate) struct Movement {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, nullable = false)]
     pub details_hash: Option<Digest>,
-    /// The `id` of the payment that its payer says it refunds.
+    /// The `id` of the payment that it refunds, if the watched wallet has signed the order.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, nullable = false)]
     pub refund_of: Option<TransferId>,
@@ -184,8 +184,10 @@ impl MovementRow {
                 continue;
             };
             let number = record.position.0.cast_signed() * NUMBERS_PER_POSITION + place as i64 + 1;
-            let (agreed, tags) =
-                (record.hold.as_ref().unwrap_or(transfer), Tags::of(transfer.memo()));
+            let agreed = record.hold.as_ref().unwrap_or(transfer);
+            // Anybody can copy their words into a memo.
+            let has_signed = agreed.signers().any(|it| it.wallet == wallet);
+            let tags = if has_signed { Tags::of(transfer.memo()) } else { Tags::default() };
             let (refund_of, reason) = tags.refund.unzip();
             let legs = || placed_by(record).map_or_else(|| transfer.legs().collect(), |it| it.legs);
             let sender = (!matches!(side, Side::Debit) && from != WalletId::HELD)
@@ -204,10 +206,7 @@ impl MovementRow {
                 customer: customer_of(transfer, leg, to).filter(|_| from != WalletId::HELD),
                 sender: sender.filter(|&it| it != from),
                 sender_bic: sender.and_then(|it| directory.owner(it)).map(|it| it.bic.clone()),
-                // Anybody can copy a hash into a memo.
-                details_hash: tags
-                    .details
-                    .filter(|_| agreed.signers().any(|it| it.wallet == wallet)),
+                details_hash: tags.details,
                 refund_of,
                 reason,
                 memo,

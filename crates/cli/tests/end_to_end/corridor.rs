@@ -259,7 +259,7 @@ fn a_refusal_is_final_and_silence_is_not() {
         "cancelled"
     );
 
-    corridor.banks[MX].answers(json!({ "accept": true }));
+    corridor.banks[MX].answers(json!({ "accept": true, "reason": "" }));
     [US, MX].into_iter().for_each(|it| corridor.restart(it, ""));
     assert_eq!(corridor.pay(US, "R-1", remittance()), refused);
     assert_eq!(corridor.firm(US).call("payments?reference=R-1", None).1, refused);
@@ -331,6 +331,10 @@ fn refunds_never_add_up_to_more() {
     let credit = &corridor.movements(US, "BACK")[0];
     assert_eq!([&credit["refund_of"], &credit["reason"]], [&first["id"], &json!("AC04")]);
     assert_eq!(corridor.banks[US].take()[0]["payment"]["refund_of"], first["id"]);
+    let memo = credit["memo"].as_str().unwrap();
+    let copy = format!("--to {} --amount 1 --reference COPY --memo {memo}", corridor.wallet(US));
+    corridor.folder.run(&format!("--json send --from {} {copy}", key_file("bob"))).json(0);
+    assert_eq!(corridor.movements(US, "COPY")[0].get("refund_of"), None);
     let dry = with(exchange(US, "150", "99000000"), "refund_of", first["id"].clone());
     assert_eq!(corridor.pay(MX, "DRY", dry)["reason"], "insufficient_funds");
 
@@ -400,9 +404,19 @@ fn a_holds_payee_and_resolver_are_told_of_it() {
     let hold = json!({ "payment": remittance(), "expires_in": "1h", "resolver": BICS[MX] });
     let id = corridor.firm(US).order("holds", "H-2", hold).1["id"].clone();
     let settle = format!("holds/{}/settle", id.as_str().unwrap());
-    assert_eq!(corridor.firm(MX).order(&settle, "S-2", json!({})).1["status"], "applied");
+    let settle = |body| corridor.firm(MX).order(&settle, "S-2", body);
+    let pesos = |amount| json!({ "amount": amount, "currency": "MXN" });
+    for (body, words) in [
+        (json!({ "amount": "5.00" }), "`currency`"),
+        (pesos("50.00"), "49.95 and 50.12"),
+        (pesos("170.51"), "more than is held"),
+    ] {
+        let (code, problem) = settle(body);
+        assert!(code == 422 && problem["message"].to_string().contains(words), "{problem}");
+    }
+    assert_eq!(settle(pesos("50.12")).1["status"], "applied");
     assert_eq!(corridor.movements(MX, "H-2")[0]["sender_bic"], BICS[US]);
-    corridor.assert_pesos(17_050);
+    corridor.assert_pesos(5012);
 }
 
 #[test]
@@ -457,6 +471,12 @@ fn only_the_publishers_directory_says_whom_to_call() {
     assert_eq!(Transfer::parse(proposed.into()).unwrap().missing_signers().count(), 3);
     corridor.publish(corridor.entries(), "--valid-for 0s");
     corridor.assert_fails(US, "R-2", remittance(), 503, "expired");
+    let metrics = crate::harness::Finished::of(std::process::Command::new("curl").args([
+        "--noproxy",
+        "*",
+        &(corridor.url(US) + "/metrics"),
+    ]));
+    assert!(metrics.output.contains("tidewater_connector_directory_left_seconds 0"));
 
     for (field, value, words) in [
         ("url", json!("http://bank.example/"), "must be https"),
@@ -525,6 +545,8 @@ fn a_connector_signs_only_what_a_listed_firm_proposes_and_its_bank_is_shown() {
         Order { action: change, ..order.clone() },
         Order { action: Action::Pay { legs: vec![leg(us, mx)] }, ..order.clone() },
         Order { deadline: Timestamp(1), ..order.clone() },
+        Order { deadline: Timestamp(now.0 + 600_000_000), ..order.clone() },
+        Order { memo: format!("refund:{}:AC04", Digest([0; 32])).into(), ..order.clone() },
         Order { memo: format!("details:{}", Digest([0; 32])).into(), ..order.clone() },
     ] {
         assert_eq!(propose("alice", proposal(&faulty)), 422, "{faulty:?}");

@@ -9,7 +9,7 @@ use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use serde::Deserialize;
 use tidewater_client::{Hold, hold_life};
-use tidewater_protocol::{Action, Digest, HoldTerms, Secret, TransferId, WalletId};
+use tidewater_protocol::{Action, Currency, Digest, HoldTerms, Secret, TransferId, WalletId};
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -75,9 +75,12 @@ async fn place_hold(
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Settlement {
-    /// What the payee gets, if not all. The rest goes back. Further legs settle the same share.
+    /// What the first leg in `currency` pays, if not all. Other legs settle the same share, and the rest goes back.
     #[schema(nullable = false)]
     amount: Option<String>,
+    /// You may leave it out if the hold has only one.
+    #[schema(value_type = Option<String>, nullable = false)]
+    currency: Option<Currency>,
     /// The secret of the hold's lock, in hexadecimal.
     #[schema(value_type = Option<String>, nullable = false)]
     secret: Option<Secret>,
@@ -98,17 +101,41 @@ async fn settle_hold(
     headers: HeaderMap,
     body: Result<Json<Settlement>, JsonRejection>,
 ) -> Result<Json<Payment>, Problem> {
-    let (key, Json(Settlement { amount, secret })) = (Key::of(&headers)?, body?);
+    let (key, Json(Settlement { amount, currency, secret })) = (Key::of(&headers)?, body?);
     let hold = payer.client.find_hold(id?.0).await?;
     let amounts = match amount {
-        Some(text) => {
-            hold.terms.part(parse_amount(&payer, hold.terms.legs[0].currency, &text).await?)
-        }
+        Some(text) => part(&payer, &hold.terms, currency, &text).await?,
         None => hold.terms.whole(),
     };
     let action =
         Action::Settle { terms: hold.terms.clone().into(), hold: hold.id(), amounts, secret };
     end(&payer, Some(hold.terms.resolver), key, &hold, action).await
+}
+
+/// The amounts by which the first leg in this currency pays exactly so much.
+async fn part(
+    payer: &Payer,
+    terms: &HoldTerms,
+    currency: Option<Currency>,
+    text: &str,
+) -> Result<Vec<u64>, Problem> {
+    let (legs, first) = (&terms.legs, terms.legs[0]);
+    let only = legs.iter().all(|it| it.currency == first.currency).then_some(first.currency);
+    let index = legs.iter().position(|it| Some(it.currency) == currency.or(only));
+    let index =
+        index.ok_or(Problem::invalid("give the amount's `currency`, which must be a leg's"))?;
+    let amount = parse_amount(payer, legs[index].currency, text).await?;
+    let least = (u128::from(amount) * u128::from(first.amount)).div_ceil(legs[index].amount.into());
+    let least = u64::try_from(least).unwrap_or(u64::MAX);
+    // The ledger counts the share by the first leg. It refuses more than is held.
+    if amount > legs[index].amount || terms.part(least)[index] == amount {
+        return Ok(terms.part(least));
+    }
+    let rules = payer.client.currency(legs[index].currency).await?;
+    let [below, above] = [least - 1, least].map(|it| rules.format_amount(terms.part(it)[index]));
+    Err(Problem::invalid(format!(
+        "no share of the hold comes to {text}; the nearest are {below} and {above}"
+    )))
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -103,6 +103,7 @@ async fn ready(State(monitor): State<Arc<Monitor>>) -> (StatusCode, &'static str
 async fn metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
     let (is_ready, condition) = (monitor.is_ready().await, &monitor.feed.condition);
     let mut registry = Registry::with_prefix("tidewater_connector");
+    let time_left = monitor.feed.payer.directory().time_left();
     let flag = |is_set: bool| Some(f64::from(is_set));
     for (name, help, value) in [
         ("ready", "Whether the feed works, and is up to date", flag(is_ready)),
@@ -115,6 +116,11 @@ async fn metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
             "webhook_failing",
             "Whether the last call of a webhook failed",
             flag(condition.does_a_webhook_fail()),
+        ),
+        (
+            "directory_left_seconds",
+            "The time until the directory of firms expires",
+            Some(time_left.map_or(f64::INFINITY, |it| it.as_secs_f64())),
         ),
     ] {
         value.into_iter().for_each(|it| registry.register(name, help, ConstGauge::new(it)));

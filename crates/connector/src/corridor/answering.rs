@@ -7,9 +7,9 @@ use tidewater_protocol::{Action, Timestamp, Transfer, WalletId};
 
 use super::proposal::{Proposal, SignedProposal, is_signed};
 use super::{Decision, Directory, Firm, MAX_BYTES, Sealed, Subject, Tags};
-use crate::Payer;
 use crate::keys::Keys;
 use crate::payment::rfc_3339;
+use crate::{Failure, Payer};
 
 /// By so much two firms' clocks may differ. An older call is taken for a replay.
 const MAX_SKEW: Duration = Duration::from_mins(5);
@@ -103,12 +103,12 @@ impl Payer {
         keys: &Keys,
     ) -> Result<(), String> {
         let is_own_key = |key| keys.signers.iter().any(|it| it.id() == key);
+        let (now, committee) = (self.client.now().await, self.client.network().committee());
         let faults = [
-            (
-                order.network() != self.client.network().committee().network(),
-                "is for another network",
-            ),
-            (order.deadline() < self.client.now().await, "has expired"),
+            (order.network() != committee.network(), "is for another network"),
+            (order.deadline() < now, "has expired"),
+            // The caller could keep it until then, and choose whether to submit it.
+            (order.deadline() > committee.latest_deadline(now), "has a deadline too far ahead"),
             // Without a claim, its reference would be entered in the book of each wallet that it debits (B4).
             (order.claims().next().is_none(), "claims no key"),
             (order.claims().any(|it| it.0 == own), "would use up a key of this firm"),
@@ -140,6 +140,12 @@ impl Payer {
             return Err(invalid("the order does not concern this firm"));
         } else if tags.details != sealed.map(Sealed::hash) {
             return Err(invalid("the memo does not have the hash of these details"));
+        }
+        if let (Some((original, _)), Ok(action)) = (&tags.refund, order.action()) {
+            self.credit(*original, &action).await.map_err(|it| match it {
+                Failure::Invalid(why) => Unanswered::Invalid(why),
+                it => Unanswered::Unavailable(it.to_string()),
+            })?;
         }
         let name = |it| directory.owner(it).map_or_else(|| it.to_string(), |it| it.bic.0.clone());
         let mut shown = Vec::new();

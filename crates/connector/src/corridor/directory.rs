@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
@@ -125,10 +125,15 @@ impl Directory {
         Ok(self)
     }
 
+    /// The empty one has no expiry.
+    pub(crate) fn time_left(&self) -> Option<Duration> {
+        let expiry = humantime::parse_rfc3339(&self.expiry).ok()?;
+        Some(expiry.duration_since(SystemTime::now()).unwrap_or_default())
+    }
+
     pub(crate) fn check_current(&self) -> Result<(), String> {
-        let is_current =
-            humantime::parse_rfc3339(&self.expiry).is_ok_and(|it| SystemTime::now() < it);
-        is_current.then_some(()).ok_or_else(|| format!("the directory expired at {}", self.expiry))
+        let left = self.time_left().filter(|it| !it.is_zero());
+        left.map(drop).ok_or_else(|| format!("the directory expired at {}", self.expiry))
     }
 
     pub(crate) fn named(&self, bic: &Bic) -> Result<&Firm, String> {

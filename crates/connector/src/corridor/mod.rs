@@ -78,9 +78,12 @@ impl Exchange {
             tokio::time::sleep(RETRY_DELAY).await;
             let exchange = self.clone();
             let read = tokio::task::spawn_blocking(move || exchange.read()).await;
-            let read = read.expect("it does not panic");
+            let read = read
+                .expect("it does not panic")
+                .map_err(|why| why + "; going on with the last one");
+            let read = read.and(self.directory().check_current());
             if let Some(why) = read.as_ref().err().filter(|_| read != last) {
-                tracing::warn!("{why}; going on with the last one");
+                tracing::warn!("{why}");
             }
             last = read;
         }

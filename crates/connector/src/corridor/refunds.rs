@@ -11,7 +11,7 @@ use futures_util::future::try_join_all;
 use tidewater_client::{Client, OutboxAnswer, OutboxError, ReadError, Resolution, Search};
 use tidewater_protocol::{
     Action, BookClaim, BookEntry, Currency, Digest, Leg, Order, Outcome, Position, Reference,
-    TransferId, WalletId,
+    Timestamp, TransferId, WalletId,
 };
 
 use super::{Code, Refusal, Tags};
@@ -42,9 +42,10 @@ impl Refunds {
 }
 
 /// What a payment has brought one wallet from one sender.
-struct Credit {
+pub(super) struct Credit {
     id: TransferId,
     position: Position,
+    time: Timestamp,
     wallet: WalletId,
     currency: Currency,
     amount: u128,
@@ -68,6 +69,11 @@ impl Payer {
         sending: &Sending<'_>,
     ) -> Result<OutboxAnswer, Failure> {
         let credit = self.credit(original, &order.action).await?;
+        let age = self.client.now().await.since(credit.time);
+        if self.horizon.is_some_and(|it| it <= age) {
+            let why = "is older than --horizon, so its refunds may not be known";
+            return Err(Failure::Invalid(format!("{original} {why}")));
+        }
         let turns = || self.refunds.turns.lock().expect("nothing panics with it");
         let turn = turns().entry(original).or_default().clone();
         let paying = async {
@@ -99,7 +105,8 @@ impl Payer {
         answer
     }
 
-    async fn credit(&self, id: TransferId, refund: &Action) -> Result<Credit, Failure> {
+    /// What the first leg's payer has got from the last leg's payee by this payment. It is not nothing.
+    pub(super) async fn credit(&self, id: TransferId, refund: &Action) -> Result<Credit, Failure> {
         let invalid = |why| Failure::Invalid(format!("cannot refund {id}: {why}"));
         let Action::Pay { legs } = refund else { return Err(invalid("a hold is no refund")) };
         let (Leg { from: wallet, currency, .. }, sender) = (legs[0], legs[legs.len() - 1].to);
@@ -118,16 +125,14 @@ impl Payer {
             it.to == wallet && it.currency == currency && sender_of(&paid, *index) == sender
         });
         let amount = credits.map(|it| u128::from(it.1.amount)).sum();
-        let age = self.client.now().await.since(receipt.results.statement.timestamp);
         if amount == 0 {
             return Err(invalid(
                 "the first leg must be in a currency that it brought you, and the last must go to its sender",
             ));
-        } else if self.horizon.is_some_and(|it| it <= age) {
-            return Err(invalid("it is older than --horizon, so its refunds may not be known"));
         }
+        let (position, time) = (receipt.entry().position, receipt.results.statement.timestamp);
         let name = format!("{sender} {} {currency}", payment.reference_text());
-        Ok(Credit { id, position: receipt.entry().position, wallet, currency, amount, name })
+        Ok(Credit { id, position, time, wallet, currency, amount, name })
     }
 
     /// The claim of the first free number, and what the lower ones have refunded.

@@ -22,6 +22,8 @@ impl TryFrom<String> for Code {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
+        // Some languages write a text that was never set as an empty one.
+        let text = if text.is_empty() { Self::default().0 } else { text };
         let is_plain = text.bytes().all(|it| it.is_ascii_uppercase() || it.is_ascii_digit());
         let is_code = is_plain && text.len() == 4;
         is_code.then_some(Self(text)).ok_or("a reason code has 4 capitals or digits")
