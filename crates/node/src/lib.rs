@@ -38,7 +38,7 @@ pub use hooks::{Hooks, Wrap, WrapLedger, WrapMachine};
 pub use memory::MemoryPlan;
 pub use node::Node;
 pub use process::service::{Warnings, run_service};
-pub use process::{allow_huge_pages, run, run_signer};
+pub use process::{allow_huge_pages, keep_freed_memory, run, run_signer};
 pub use recovery::loss::{
     accept_loss, accept_loss_and_drop_incomplete, accept_loss_without, begin_mark,
 };

@@ -83,7 +83,10 @@ fn run(command: Command) -> Result<Verdict> {
         Command::Stop(stop) => block_on(stop.run())?,
         Command::Leaders(leaders) => block_on(leaders.run())?,
         Command::Read(read) => block_on(read.run())?,
-        Command::Validator(validator) => validator.run()?,
+        Command::Validator(validator) => {
+            tidewater_node::keep_freed_memory()?;
+            validator.run()?;
+        }
         Command::Relay(relay) => relay.run()?,
         Command::Throttle(throttle) => throttle.run()?,
     }

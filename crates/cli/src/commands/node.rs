@@ -32,6 +32,7 @@ pub struct Node {
 
 impl Node {
     pub fn run(self) -> anyhow::Result<Ending> {
+        tidewater_node::keep_freed_memory()?;
         let mut config = super::upgrade::read_config(&self.config)?;
         if self.confirm_date {
             config.confirmed_date = Some(Date::of(SystemTime::now()));

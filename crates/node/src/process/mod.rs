@@ -88,7 +88,7 @@ fn serve(
     }
     tracing::info!("starting again from a checkpoint that peers vouch for");
     log.flush();
-    Err(NodeError::System(start_again()))
+    Err(NodeError::System(same_command().exec()))
 }
 
 /// SIGTERM and SIGINT set the returned flag.
@@ -205,16 +205,24 @@ fn tell_supervisor() {
     }
 }
 
-/// Replaces this process with a new run of the same command, under the same process id, so that
-/// a supervisor notices nothing. It returns only if it fails.
-fn start_again() -> io::Error {
+/// Has the allocator keep freed memory for 10 s. After its usual second, the kernel would have to clear all
+/// that a cut needs anew, which is slow on a virtual machine (`journal/fewer-passes.md`).
+///
+/// Only `unsafe` code could tell it while it runs. So this starts the program again, unless the operator
+/// has set the variable: call it before anything is read or opened.
+pub fn keep_freed_memory() -> io::Result<()> {
+    const DELAY_MS: &str = "MIMALLOC_PURGE_DELAY";
+    env::var_os(DELAY_MS).map(drop).ok_or_else(|| same_command().env(DELAY_MS, "10000").exec())
+}
+
+/// For a new run under the same process id, so that a supervisor notices nothing.
+fn same_command() -> Command {
     // If an upgrade has replaced the file, the path leads nowhere, but this version is still open.
     let program = env::current_exe().ok().filter(|path| path.exists());
     let mut arguments = env::args_os();
-    Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()))
-        .arg0(arguments.next().unwrap_or_default())
-        .args(arguments)
-        .exec()
+    let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+    command
 }
 
 /// The usual soft limit of 1,024 is less than the peers and clients of a large committee need.
