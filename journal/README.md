@@ -110,6 +110,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A review of the shorter tails, and a third that returns again](review-of-the-tails.md)
 - [History read too much, and most when a validator was late](history-off-the-hot-path.md)
 - [Cheaper passes over a byte of history, but no fewer](passes-over-a-byte.md)
+- [Fewer passes over a byte, and upkeep that yields](fewer-passes.md)
 - [Small machines: the window, junk, and no CPU to spare](small-machines.md) (replaced by credit)
 - [A hundred validators on one machine, and what a batch and a block cost](fixed-costs.md)
 - [A hundred processes under faults](pooling-under-faults.md), about pooling, which we removed

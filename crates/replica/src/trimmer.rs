@@ -19,6 +19,8 @@ use crate::shared::Shared;
 const LONG_LOG_BYTES: u64 = 512 << 20;
 /// The archiver reads each new chunk anyway, so it gets this long in block time to spare trimming a read.
 const ARCHIVERS_TURN: Duration = Duration::from_secs(60);
+/// More checkpoints than come in that time at the peak.
+const MOST_CANDIDATES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Trimmer {
@@ -32,8 +34,8 @@ pub(crate) struct Trimmer {
     listed_at: Option<CutNumber>,
     /// The newest checkpoint that has been read.
     checked: Height,
-    /// Up to three that were sound, oldest first.
-    candidates: VecDeque<TrimPoint>,
+    /// The last blocks of those that were sound, oldest first.
+    candidates: VecDeque<BlockResults>,
     point: Option<TrimPoint>,
 }
 
@@ -47,15 +49,15 @@ impl Trimmer {
         let log_bytes = shared.store.segments().len() as u64 * shared.store.options().segment_bytes;
         let spared = usize::from(log_bytes <= LONG_LOG_BYTES && !shared.store.is_short_of_space());
         let unread = shared.store.first_block_from(self.read_back.next());
-        let is_ready = |point: &mut TrimPoint| {
-            unread.is_none_or(|it| it > point.height())
-                && is_sealed(shared, point.height())
-                && shared.newest_sound_checkpoint() >= Some(point.height())
+        let is_ready = |&mut BlockResults { height, .. }: &mut _| {
+            unread.is_none_or(|it| it > height)
+                && is_sealed(shared, height)
+                && shared.newest_sound_checkpoint() >= Some(height)
         };
         while self.candidates.len() > spared
-            && let Some(point) = self.candidates.pop_front_if(is_ready)
+            && let Some(head) = self.candidates.pop_front_if(is_ready)
         {
-            self.point = Some(point);
+            self.point = Some(point_at(shared, &head));
         }
         Ok(self.point.as_ref().map_or(Ok(false), |point| shared.store.trim(point))? || has_read)
     }
@@ -108,10 +110,10 @@ impl Trimmer {
             return Ok(true);
         }
         // The oldest stays, or a seal that is always late would never be reached.
-        if self.candidates.len() > 2 {
+        if self.candidates.len() >= MOST_CANDIDATES {
             self.candidates.remove(1);
         }
-        self.candidates.push_back(point_at(shared, &next.description.manifest.head));
+        self.candidates.push_back(next.description.manifest.head);
         Ok(true)
     }
 }

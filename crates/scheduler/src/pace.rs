@@ -14,7 +14,7 @@ const SLOW_SYNC: Duration = Duration::from_millis(30);
 const STRAIN_FACTOR: u32 = 8;
 /// Upkeep without a backlog moves so much a second: three times the target's history, or a trickle.
 const CALM_BYTES_PER_S: f64 = 250e6;
-const STRAINED_BYTES_PER_S: f64 = 4e6;
+const STRAINED_BYTES_PER_S: f64 = 8e6;
 
 /// Until when this machine counts as short of disk or CPU. Clones are the same.
 #[derive(Clone, Default)]
@@ -56,8 +56,9 @@ impl Pace {
 
     fn rest(&self, now: Instant, size_bytes: usize, backlog: f64) -> Option<Duration> {
         let is_strained = Some(now) < *self.strain.0.lock();
-        let rate = if is_strained { STRAINED_BYTES_PER_S } else { CALM_BYTES_PER_S };
-        let price = Duration::from_secs_f64(size_bytes as f64 / rate * (1.0 - backlog).max(0.0));
+        let least_rate = STRAINED_BYTES_PER_S / (1.0 - backlog).max(0.0);
+        let rate = if is_strained { least_rate } else { least_rate.max(CALM_BYTES_PER_S) };
+        let price = Duration::from_secs_f64(size_bytes as f64 / rate);
         let mut paid_at = self.paid_at.lock();
         let rest = ((*paid_at)? + price).checked_duration_since(now).filter(|it| !it.is_zero());
         if rest.is_none() {
@@ -92,14 +93,16 @@ mod tests {
     #[test]
     fn under_lasting_strain_upkeep_waits_and_then_keeps_up_without_a_burst() {
         let done = done_mb(120);
-        assert!(done[..30].iter().all(|&mb| mb <= 12), "{done:?}");
+        assert!(done[..30].iter().all(|&mb| mb <= 20), "{done:?}");
         assert!(done[80..].iter().all(|mb| (76..=84).contains(mb)), "{done:?}");
         assert!(done.iter().all(|&mb| mb <= 84), "{done:?}");
     }
 
     #[test]
-    fn once_the_strain_ends_the_backlog_is_worked_off() {
-        assert_eq!(done_mb(20).iter().sum::<usize>(), 80 * 120);
+    fn once_the_strain_ends_the_backlog_is_worked_off_at_the_calm_rate() {
+        let done = done_mb(60);
+        assert_eq!(done.iter().sum::<usize>(), 80 * 120);
+        assert!(done.iter().all(|&mb| mb <= 256), "{done:?}");
     }
 
     #[test]

@@ -73,6 +73,14 @@ fn a_running_validators_heaps_take_no_huge_pages() {
 }
 
 #[test]
+fn a_running_validator_keeps_freed_memory() {
+    let folder = Folder::new();
+    let network = folder.localnet(1);
+    let path = format!("/proc/{}/environ", network.validator_processes()[0]);
+    assert!(std::fs::read_to_string(path).unwrap().contains("MIMALLOC_PURGE_DELAY=10000"));
+}
+
+#[test]
 fn audits_of_a_running_committee_agree_and_show_their_progress_on_a_terminal() {
     let folder = Folder::new();
     let network = folder.localnet(4);

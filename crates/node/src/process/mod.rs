@@ -274,7 +274,7 @@ mod tests {
             return assert!(said.contains(" 1 passed"), "{said}");
         };
         if std::fs::remove_file(name).is_ok() {
-            panic!("{}", start_again());
+            panic!("{}", same_command().exec());
         }
     }
 }

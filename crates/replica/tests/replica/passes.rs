@@ -74,6 +74,21 @@ fn w12_trimming_reads_a_chunk_itself_once_the_archiver_is_a_minute_late_or_the_d
 }
 
 #[test]
+fn w12_the_log_stays_no_further_behind_than_a_late_archiver_is() {
+    let history = History::new();
+    let mut rig = keeping_its_chunks(&history);
+    let cuts = [(); 9].map(|()| run_to_next_cut(&mut rig));
+    rig.keep();
+    let (archiver, archive) = (rig.archiver.take().unwrap(), rig.archive());
+    while archive.list_chunks(0).unwrap().len() < 5 {
+        archiver.step(Duration::ZERO).unwrap();
+    }
+    rig.keep();
+    assert!(!rig.store.holds_block(cuts[2].last_height));
+    assert!(rig.store.holds_block(cuts[5].first_height));
+}
+
+#[test]
 fn w17_a_chunk_whose_only_read_comes_late_and_fails_is_made_again_without_peers() {
     // Its cuts come every 3.5 s, so many pass during the archiver's turn.
     let history = History::new();
