@@ -38,6 +38,7 @@ The firms that are asked keep no state at all: they check, ask their bank, sign 
 | A firm could get a provider's signature on an order with a deadline years ahead, and so a free option. | We had trusted the validators' limit of 60 s. But that counts from the submission. The signer now applies it too. |
 | A bank that settled 50 pesos of a hold got 850. | `amount` was the first leg's, as it had been when the connector's holds had one. It now needs its currency, if the hold has several. |
 | Anybody could put `refund_of` into a bank's feed, by a memo. | We had guarded the details' hash against that, and not this. Both now need the wallet's signature, which needs a true original. |
+| With 4,000 callers and a bank that takes 2 s, 250 payments a second fell to as few as 14. | The 10 s included the wait for one of a firm's 512 calls, so each call began just before its end. The wait and the call are now timed apart, and one such run then paid 237 to 256. |
 | All firms would stop at the same second, when the directory expired, without a warning. | It has a gauge and an alert. |
 
 ## Speed
@@ -64,7 +65,7 @@ A directory of 2,000 firms is signed in 24 to 35 ms, and does not slow a payment
 - **A look-up for each original ran into the validators' limits.** Two of three runs left 719 and 7,100 of 10,000 refunds pending. The first run had hidden that. They now share calls of 100.
 - A payment costs the payer's connector 340 to 420 µs of CPU, and each other firm's 200 to 250, with their feeds. A plain one costs 55. We did not profile that. Each proposal is an HTTP call with a signature of its own, so **to try:** many proposals in one call.
 - With the payee's connector frozen, a batch of 10,000 was pending after 11 s, and a payment to another wallet took 80 ms meanwhile.
-  The 10 s include the wait for one of a firm's 512 calls. So with the slow stand-in banks, a batch of 10,000 left 3,054 pending, and its repeat paid those.
+  With the slow stand-in banks, such a batch left 3,054 pending, and its repeat paid those. We took that for harmless, but it was the collapse in the table above. Both runs came before its fix.
 
 Random changes to sound inputs found no fault: 200,000 proposals, 20,000 calls, and 1,000,000 texts, of which the directory was one of nine examples. We did not run the fuzzer that is guided by coverage.
 

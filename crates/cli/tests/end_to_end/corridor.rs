@@ -682,3 +682,21 @@ fn an_accepted_loss_undoes_no_refusal_and_frees_no_more_than_it_has_undone() {
     assert_eq!(outcome(MX, "BACK-2", refund(&kept, "100")).1["reason"], "AM09");
     corridor.assert_pesos(17_050);
 }
+
+/// The last ones wait for a whole round of others, and the two rounds take over 10 s.
+#[test]
+fn a_call_that_has_queued_still_gets_its_full_time() {
+    let mut corridor = Corridor::new();
+    let port = corridor.runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    corridor.banks[FX].url = format!("http://{}/", port.local_addr().unwrap());
+    let screen = async |_: String| {
+        tokio::time::sleep(std::time::Duration::from_millis(5100)).await;
+        Json(json!({ "accept": true }))
+    };
+    corridor.runtime.spawn(axum::serve(port, axum::routing::post(screen)).into_future());
+    corridor.restart(FX, "");
+    let payment = json!({ "to": BICS[FX], "amount": "1", "currency": "USD" });
+    let batch = (0..520).map(|it| json!({ "reference": format!("R-{it}"), "payment": payment }));
+    let answers = corridor.firm(US).call("payments/batch", Some(batch.collect())).1;
+    assert_eq!(answers.as_array().unwrap().iter().find(|it| it["status"] != "applied"), None);
+}

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::future::try_join_all;
 use tidewater_protocol::{Action, Ed25519Signature, Signatory, Transfer, TransferId, WalletId};
+use tokio::time::timeout;
 
 use super::proposal::{Proposal, SignedProposal, is_signed};
 use super::{
@@ -14,7 +15,7 @@ use super::{
 use crate::keys::Keys;
 use crate::{Failure, Payer, webhook};
 
-/// How long a firm and its bank may take. An order lives for 30 s by default.
+/// How long a firm and its bank may take, and how long a call may wait for its turn. An order lives for 30 s by default.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// One of this connector's firms, and the others that a matter concerns.
@@ -128,8 +129,12 @@ impl Circle {
 
     /// A refusal names the firm, and has a reason.
     pub async fn ask(&self, firm: &Firm, subject: Subject) -> Result<Decision, Failure> {
-        let answer = tokio::time::timeout(PATIENCE, self.call(firm, subject)).await;
-        let answer = answer.unwrap_or_else(|_| Err("it is silent".into()));
+        // Under one timeout, a long queue would leave each call too little time, and all would fail.
+        let answer = match timeout(PATIENCE, firm.calls.acquire()).await {
+            Ok(_place) => timeout(PATIENCE, self.call(firm, subject)).await.or(Err("it is silent")),
+            Err(_) => Err("it is busy with this connector's other calls"),
+        };
+        let answer = answer.unwrap_or_else(|why| Err(why.into()));
         let fault = |why| Failure::Silent(format!("there is no answer from {}: {why}", firm.bic.0));
         let mut decision = answer.map_err(fault)?;
         decision.refused_by = (!decision.accept).then(|| firm.bic.clone());
@@ -139,7 +144,6 @@ impl Circle {
 
     async fn call(&self, firm: &Firm, subject: Subject) -> Result<Decision, webhook::Failure> {
         self.directory.check_current()?;
-        let _place = firm.calls.acquire().await?;
         let own = self.directory.owner(self.own).expect("a circle's own firm is listed");
         let (from, to, time) = (own.bic.clone(), firm.bic.clone(), SystemTime::now().into());
         let sealed = self.sealed.clone();
