@@ -121,6 +121,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A review of the last savings of CPU, and of a longer p99](review-of-the-four-microseconds.md)
 - [A leaner transfer: parsed once, hashed side by side, in reused memory](a-leaner-transfer.md)
 - [Winning back CPU: larger checks, fewer wake-ups, and doubles](winning-back-cpu.md)
+- [What is left of a validator's CPU, and of a vote's wait](cpu-and-the-vote-path.md)
 
 ## Ledger, disk and memory
 

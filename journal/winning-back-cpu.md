@@ -5,7 +5,7 @@
 Spare CPU is what carries a network through faults. A validator among 100 took 1.38 cores at 150,000 transfers a second, and the roofline is 0.4. The goal was 0.65 times that. **We missed it.** [The totals](#together) are below.
 
 Only two things stand out in a profile by `perf`: client signatures, and the four pairings of each tick. The rest is flat. In the control lane and the core, no function has a twentieth of its thread's time, and most samples look like misses in a cold cache.
-So we made fewer and larger calls, and a cheaper multiplication. **The largest gain is built, but [is not in the product yet](#why-it-was-taken-back).**
+So we made fewer and larger calls, and a cheaper multiplication. The largest gain [was taken back](#why-it-was-taken-back), and [came in later](cpu-and-the-vote-path.md).
 
 The *EPYC* below has 32 vCPUs, no IFMA, and files in memory. The *Xeon* has IFMA, and builds kept all its cores busy. P1 to P7 held in each run of real validators.
 
@@ -42,7 +42,7 @@ Each version failed a test of the simulator, and we ran out of time before we kn
 | | `p6_no_transfer_waits_long_while_a_third_lies…` | All 20 seeds passed, so its mark of limits-21 failed. |
 
 With the last version, the tests of `seeds.rs` did not run, and all others passed. We suspect that the last two findings do not come from the gathering itself. That commit also calls a queue short up to 256 transfers, in place of 128, and so a simulation with a weight of 128 has short queues for the first time.
-Try it with 128, and without the larger groups.
+Try it with 128, and without the larger groups. ([That guess was wrong](cpu-and-the-vote-path.md#why-the-gathering-had-failed-a-test): the test measured chance.)
 
 ### Polls and groups
 
@@ -98,7 +98,7 @@ We expected 0.3 µs from the first step, since hashing and fetching had a third 
 
 ## Together
 
-dbb4da46 and these changes ran in turn on the EPYC, for 9 s each with 200,000 wallets. **The new build has the gathering and the groups of 1,024, which the product lacks.** It was made before the one controller.
+dbb4da46 and these changes ran in turn on the EPYC, for 9 s each with 200,000 wallets. **The new build has the gathering and the groups of 1,024, which the product then lacked.** It was made before the one controller.
 
     tidewater-lab bench --validators 16 --rate 24800 --batch-interval-ms 80 --block-interval-ms 80 \
       --cores-per-validator 4 --wallets 200000 --seconds 9 --warm-up 3 --via --dir /dev/shm
