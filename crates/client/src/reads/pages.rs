@@ -59,6 +59,20 @@ impl Survey {
         self.parts[part].with_list(validator, |list| validator.pages(list, query.clone())).await
     }
 
+    async fn statements(
+        &self,
+        validator: &Validator,
+        walks: Vec<Walk>,
+    ) -> (Vec<Walk>, Result<Pages, ReadError>) {
+        let statements = walks.iter().map(|it| StatementQuery {
+            cursor: Some(it.cursor),
+            ..StatementQuery::newest(self.wallet(it), it.account.currency, it.limit())
+        });
+        let query = PagesQuery { statements: statements.collect(), books: Vec::new() };
+        let pages = self.pages(validator, walks[0].part(), query).await;
+        (walks, pages)
+    }
+
     /// Gives `keep` each walk's records, which begin at `first` or later. So many distinct ones must be all.
     pub(super) async fn walk<K: Default>(
         &self,
@@ -69,28 +83,22 @@ impl Survey {
         let read = |validator: Arc<Validator>, verified: Arc<AtomicU32>| async move {
             let (mut kept, mut open, validator) = (K::default(), walks.to_vec(), &*validator);
             while !open.is_empty() {
-                let calls =
-                    Vec::from_iter(bundles(&mut open).into_iter().map(|walks| async move {
-                        let statements = walks.iter().map(|it| StatementQuery {
-                            cursor: Some(it.cursor),
-                            ..StatementQuery::newest(
-                                self.wallet(it),
-                                it.account.currency,
-                                it.limit(),
-                            )
-                        });
-                        let query =
-                            PagesQuery { statements: statements.collect(), books: Vec::new() };
-                        Ok::<_, ReadError>((
-                            self.pages(validator, walks[0].part(), query).await?,
-                            walks,
-                        ))
-                    }));
-                let mut answers = stream::iter(calls).buffer_unordered(CALLS_AT_ONCE);
-                while let Some((pages, mut walks)) = answers.try_next().await? {
-                    verified.fetch_add(pages.records.len() as u32, Relaxed);
-                    let mut take = |account, record: &LogRecord| keep(&mut kept, account, record);
-                    self.advance(&mut walks, &pages, first, &mut take)?;
+                let calls = bundles(&mut open).into_iter().map(|it| self.statements(validator, it));
+                // A stranger pays a third of a second's reads for each in advance.
+                let mut answers = stream::iter(Vec::from_iter(calls)).buffer_unordered(2);
+                let mut has_moved = false;
+                while let Some((mut walks, pages)) = answers.next().await {
+                    match pages {
+                        // The other calls have used up the limit. To give up would lose all that they brought.
+                        Err(error) if error.is_declined_for_now() && has_moved => {}
+                        pages => {
+                            let pages = pages?;
+                            verified.fetch_add(pages.records.len() as u32, Relaxed);
+                            let mut take = |account, it: &LogRecord| keep(&mut kept, account, it);
+                            self.advance(&mut walks, &pages, first, &mut take)?;
+                            has_moved = true;
+                        }
+                    }
                     open.extend(walks.into_iter().filter(|it| it.count > 0));
                 }
             }
