@@ -12,4 +12,6 @@
 **What we nearly got wrong.** A repeat of a rejected transaction plans it again, to find the reason's text. With a silent provider, that would have turned `RJCT` into `PDNG`.
 And a refund of the connector takes a return's number without a return's memo, so the gateway passed over it and did not count it.
 
+One payment took 3.9 s with the start of Java, and 3,000 took 13.8 s, once each. Four validators, three connectors and their banks shared the same four cores, on a crowded machine.
+
 `provider.key` stays, since the manual of 5a038357 has it. The gateway sets no floor under a provider's price: only the message's `XchgRate` or `InstdAmt` does.

@@ -44,7 +44,7 @@ The feed ran beside the payments. A stranger has its real limits.
 
 - **5,000 a second holds with a sponsor and few wallets.** A stranger is at that line, and reads a recent backlog more slowly than that.
 - **2,000 wallets are still slow.** One call fell from 4 s to 40 ms, but 5a038357 took 11 ms and paid 15,900 a second. Each changed book and each moved account is a call of its own. A stranger with so many falls behind.
-  **To try:** one call for the pages of many statements, and one for many books.
+  [One call for many](connector-volumes.md) has since mended that.
 - A look-up of a paid key took 1 ms, and 9 ms in dbb4da46. 10,000 in one call took 230 to 340 ms, and all balances 7 to 20 ms.
 - `statement --csv` took 33 to 36 MB for about 67,000 rows. dbb4da46 took 270 MB for 100,000.
 - Not measured: 500 sponsored connections at one validator, and the signatures of 2,000 busy connectors. Each asks f+1 validators up to four times a second, which could take each validator two cores.

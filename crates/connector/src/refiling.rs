@@ -1,4 +1,6 @@
 //! Gives the hold's reference to settlements and releases that a database has under their signers'.
+//!
+//! Its queries use no join, for which PostgreSQL may keep a plan that reads all movements.
 
 use std::convert::Infallible;
 
@@ -13,7 +15,7 @@ impl Store {
     /// Fails while any is left, since a search by reference would miss it.
     pub(crate) async fn check_refiled(&self) -> sqlx::Result<()> {
         let count = query_scalar::<_, i64>(
-            "SELECT count(*) FROM movements WHERE number IN (SELECT number FROM misfiled)",
+            "SELECT count((SELECT 1 FROM movements WHERE movements.number = misfiled.number)) FROM misfiled",
         );
         match count.fetch_one(&self.readers).in_time().await? {
             0 => Ok(()),
@@ -34,7 +36,9 @@ impl Store {
     }
 
     async fn refile_all(&self, client: &Client) -> Result<(), FeedError> {
-        let next = "SELECT number, json FROM movements WHERE number IN (SELECT number FROM misfiled) LIMIT 1";
+        let next = "SELECT * FROM (SELECT number, \
+            (SELECT json FROM movements WHERE movements.number = misfiled.number) AS json FROM misfiled\
+            ) AS due WHERE json IS NOT NULL LIMIT 1";
         while let Some((number, json)) =
             query_as::<_, (i64, String)>(next).fetch_optional(&self.readers).in_time().await?
         {

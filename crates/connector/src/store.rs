@@ -17,8 +17,8 @@ use crate::{Store, bookmarks, gaps};
 /// So many rows share a span of the index of references, which then takes 3 MB. Four times as many
 /// make filing half as dear again (journal/connector-volumes.md).
 const SPAN_ROWS: i64 = 1 << 16;
-const IN_ANY_SPAN: &str = " AND span IN (WITH RECURSIVE spans (it) AS (SELECT min(span) FROM movements \
-    UNION ALL SELECT it + 1 FROM spans WHERE it < (SELECT max(span) FROM movements)) SELECT it FROM spans)";
+const SPANS: &str = "WITH RECURSIVE spans (it) AS (SELECT min(span) FROM movements \
+    UNION ALL SELECT it + 1 FROM spans WHERE it < (SELECT max(span) FROM movements)) SELECT it FROM spans";
 
 /// A [`MovementRow`] as the table has it.
 pub(crate) struct Encoded {
@@ -162,12 +162,28 @@ impl Store {
         limit: usize,
     ) -> sqlx::Result<Vec<(i64, Vec<T>)>> {
         self.check_refiled().await?;
-        let wallet = filter.wallet.map(|it| ("wallet", it.to_string()));
-        let reference = filter.reference.map(|it| ("reference", it.to_string()));
-        let (columns, values): (Vec<_>, Vec<_>) = wallet.into_iter().chain(reference).unzip();
-        let mut terms: Vec<_> =
-            columns.iter().zip(3..).map(|(it, at)| format!(" AND {it} = ${at}")).collect();
-        terms.extend(filter.reference.map(|_| IN_ANY_SPAN.into()));
+        // PostgreSQL would make a join of `IN`, and may keep a plan for it that reads all movements.
+        let among = |list: &str| match self.is_sqlite {
+            true => format!("IN ({list})"),
+            false => format!("= ANY(ARRAY({list}))"),
+        };
+        let (mut terms, mut values) = (Vec::new(), Vec::new());
+        if let Some(reference) = filter.reference {
+            let found = format!(
+                "SELECT number FROM movements WHERE reference = $3 AND span {}",
+                among(SPANS)
+            );
+            terms.push(format!(" AND number {}", among(&found)));
+            values.push(reference.to_string());
+        }
+        if let Some(wallet) = filter.wallet {
+            // Beside a reference, the wallet's index would be the longer way.
+            terms.push(
+                if values.is_empty() { " AND wallet = $3" } else { " AND wallet || '' = $4" }
+                    .into(),
+            );
+            values.push(wallet.to_string());
+        }
         // The driver takes longer over each row than the database does, so they come as the lines of one.
         let text = format!(
             "SELECT COALESCE(string_agg(number || ' ' || json, '\n'), '') FROM (\

@@ -629,6 +629,35 @@ fn a_search_by_reference_looks_into_every_span() {
     }
 }
 
+/// PostgreSQL keeps the plan of a statement that has run often, also from when the tables were empty.
+#[test]
+fn no_call_reads_all_movements_once_they_have_grown() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet(1);
+    let options = format!("--database {} --database-connections 1", postgres.url);
+    let connector = watching_bob(&folder, &options);
+    wait_for(&connector, &["25.00"]);
+    postgres.ask("ALTER TABLE movements SET (autovacuum_enabled = off)");
+    let wallet = format!("wallet={}", folder.wallet(BOB).id());
+    let queries = [
+        "reference=NONE&after=-99999",
+        &format!("reference=NONE&after=-99999&{wallet}"),
+        "after=0",
+    ];
+    let ask = || (0..10).for_each(|_| queries.iter().for_each(|it| _ = connector.movements(it)));
+    ask();
+    postgres.ask(
+        "INSERT INTO movements SELECT -n, 'w', n, '', n / 10000 FROM generate_series(1, 50000) AS n",
+    );
+    ask();
+    drop(connector);
+    let sessions = "SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE '% #%'";
+    eventually("it has reported", || postgres.ask(sessions) == "0\n");
+    let read = postgres
+        .ask("SELECT sum(idx_tup_read) FROM pg_stat_user_indexes WHERE relname = 'movements'");
+    assert!(read.trim().parse::<u64>().unwrap() < 50_000, "{read}");
+}
+
 #[test]
 fn nothing_is_filed_or_served_while_a_restore_fills_the_movements() {
     let (folder, postgres, receiver) = (Folder::new(), Postgres::start(), Receiver::taking(0));

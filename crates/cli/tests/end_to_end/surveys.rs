@@ -231,3 +231,31 @@ async fn many_wallets_are_followed_from_any_position_and_as_they_move() {
         due.extend(join_all(pairs.map(|(payer, &payee)| pay(payer, payee, 1))).await);
     }
 }
+
+/// All its calls at once would cost several times what it may pay in advance.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_reads_a_backlog_of_many_wallets_at_the_first_try() {
+    let folder = Folder::new();
+    let localnet = folder.localnet_with("--private --validators 1");
+    let (client, alice) = (folder.client(), folder.wallet(ALICE));
+    let keys = Vec::from_iter((0..=255).map(|it| WalletKey::from_seed(&[it; 32])));
+    let wallets = Vec::from_iter(keys.iter().map(WalletKey::id));
+    let pay = async |payee: &_| {
+        let order = client.order(*payee, Currency::USD, 100).await;
+        client.submit(alice.sign(&order).unwrap()).await.unwrap()
+    };
+    for _ in 0..40 {
+        join_all(wallets.iter().map(pay)).await;
+    }
+    drop(localnet);
+    let settings = "localnet/validator-0/node.toml";
+    folder.write(
+        settings,
+        folder.read(settings).replace("reads_per_s = 1000000", "reads_per_s = 200"),
+    );
+    let _localnet = folder.localnet_with("--private --validators 1");
+    let client = folder.client();
+    keys.iter().for_each(|it| client.read_as(it.id(), it));
+    let stretch = client.follow_wallets(&wallets, Position(0)).try_next().await.unwrap();
+    assert_eq!(stretch.records.len(), 40 * wallets.len());
+}
