@@ -132,3 +132,7 @@ So the median host computes for 28% of its time, sends for 34%, waits for the di
 6. **Withholders use up the spare cores.** Each honest host sent 27 MB a second of fetched batches and 26 of old history, and its idle cores fell from 1.2 to 0.5.
 
 The machines mostly wait, and they wait for the tail. So the work is to change what a slow member does and what the others ask of it (3, 4, 5), and then to give it less to do (2).
+
+## Trials on 31 hosts
+
+The question: with a third killed and survivors that have lost half of their CPU or more, which of the changes that followed remove the stop, and what does each gain by itself? One machine has neither the tunnels nor the other tenants.
