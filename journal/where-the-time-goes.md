@@ -138,3 +138,5 @@ The machines mostly wait, and they wait for the tail. So the work is to change w
 The question: with a third killed and survivors that have lost half of their CPU or more, which of the changes that followed remove the stop, and what does each gain by itself? One machine has neither the tunnels nor the other tenants.
 
 The next question needs all 100, since a tick's fixed costs and the slowest of 67 hosts grow with the committee: do those changes together carry the load with a third down, away or withholding, and what is left to mend?
+
+The last questions: what does the finished code do at full size, in turn with 5a038357, also through restarts and a change of keys? And what do ordinary packets and their loss cost, which relays on one machine cannot show?
