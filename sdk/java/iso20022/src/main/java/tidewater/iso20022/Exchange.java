@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,10 +17,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tidewater.Address;
 import tidewater.Amount;
 import tidewater.Client;
+import tidewater.Leg;
 import tidewater.Order.Party;
 import tidewater.Transfer;
 
@@ -30,8 +34,12 @@ import tidewater.Transfer;
  * signs last, so no other firm ever holds an order that it could submit.
  */
 final class Exchange implements Firms {
-  /** The connector gives a firm 10 s. */
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  /** The connector gives a firm 10 s, after up to 10 s for its turn. */
+  private static final Duration PATIENCE = Duration.ofSeconds(25);
+  /** Whoever fails after so long has hung. It is then left alone, or each transaction would wait for it anew. */
+  private static final Duration HANG = Duration.ofSeconds(5);
+  private static final Duration REST = Duration.ofMinutes(1);
+  private static final Pattern SILENT_FIRM = Pattern.compile("there is no answer from (\\w{11}):");
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -42,6 +50,10 @@ final class Exchange implements Firms {
   private final Optional<String> provider;
   private final Map<String, Address> wallets = new HashMap<>();
   private final Map<Address, List<Party>> signers = new HashMap<>();
+  /** By the firm's wallet. The bank's own stands for its connector. */
+  private final Map<Address, Silence> silences = new ConcurrentHashMap<>();
+
+  private record Silence(String message, long sinceNanos) {}
 
   /**
    * Reads the directory. Throws CancellationException if the connector does not give it.
@@ -56,11 +68,7 @@ final class Exchange implements Firms {
     this.url = url.toString().replaceFirst("/*$", "/v1/");
     this.token = token;
     this.provider = provider;
-    try {
-      call("directory", Optional.empty()).path("firms").forEach(this::add);
-    } catch (UncheckedIOException error) {
-      throw new CancellationException(error.getMessage());
-    }
+    call("directory", Optional.empty(), Stream.empty()).path("firms").forEach(this::add);
     check(signers.remove(own) != null, "the connector's --directory does not list this bank's wallet");
     check(provider.stream().map(wallets::get).allMatch(signers::containsKey), "provider.bic is no other firm of the directory");
   }
@@ -85,7 +93,7 @@ final class Exchange implements Firms {
     var sold = client.currency(wanted);
     ObjectNode question = JSON.createObjectNode().put("from", own.toString()).put("firm", provider.get());
     question.put("amount", amount).put("currency", offered.currency()).put("wanted", wanted);
-    JsonNode quote = call("quotes", Optional.of(question));
+    JsonNode quote = call("quotes", Optional.of(question), Stream.of(wallets.get(provider.get())));
     if (!quote.path("accept").asBoolean()) {
       throw declined(quote, true);
     }
@@ -113,7 +121,7 @@ final class Exchange implements Firms {
     details.ifPresent(it -> question.put("salt", it.salt().toString()).set("details", it.fields()));
     JsonNode answer;
     try {
-      answer = call("signatures", Optional.of(question));
+      answer = call("signatures", Optional.of(question), unsigned.order().action().legs().stream().map(Leg::to));
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       throw new CancellationException("it was interrupted");
@@ -135,21 +143,34 @@ final class Exchange implements Firms {
     return new Declined(text, Optional.of(new Refusal(reason, text)).filter(it -> isFinal && Part.matches(reason, "[A-Z0-9]{4}")));
   }
 
-  /** Throws UncheckedIOException if the connector or a firm is silent, and CancellationException for any other fault. */
-  private JsonNode call(String path, Optional<JsonNode> body) throws InterruptedException {
+  /** Throws CancellationException if there is no answer. That is no fault of the network, and stops no other transaction. */
+  private JsonNode call(String path, Optional<JsonNode> body, Stream<Address> asked) throws InterruptedException {
+    long beganNanos = System.nanoTime();
+    for (Address firm : Stream.concat(Stream.of(own), asked).toList()) {
+      Silence silence = silences.get(firm);
+      if (silence != null && beganNanos - silence.sinceNanos < REST.toNanos()) {
+        throw new CancellationException(silence.message);
+      }
+    }
     var request = HttpRequest.newBuilder(URI.create(url + path)).timeout(PATIENCE).header("authorization", "Bearer " + token);
     body.ifPresent(it -> request.header("content-type", "application/json").POST(HttpRequest.BodyPublishers.ofString(it.toString())));
+    String fault;
+    Optional<Address> silent = Optional.of(own);
     try {
       HttpResponse<byte[]> response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
       JsonNode answer = JSON.readTree(response.body());
-      if (response.statusCode() >= 500) {
-        throw new UncheckedIOException(answer.path("message").asText(), new IOException(path));
-      } else if (response.statusCode() != 200) {
-        throw new CancellationException("the connector says " + response.statusCode() + ": " + answer.path("message").asText());
+      if (response.statusCode() == 200) {
+        return answer;
       }
-      return answer;
+      String message = answer.path("message").asText();
+      silent = Optional.of(SILENT_FIRM.matcher(message)).filter(Matcher::lookingAt).map(it -> wallets.get(it.group(1)));
+      fault = silent.isPresent() ? message : "the connector says " + response.statusCode() + ": " + message;
     } catch (IOException error) {
-      throw new UncheckedIOException("the connector does not answer: " + error, error);
+      fault = "the connector does not answer: " + error;
     }
+    if (silent.isPresent() && System.nanoTime() - beganNanos > HANG.toNanos()) {
+      silences.put(silent.get(), new Silence(fault, System.nanoTime()));
+    }
+    throw new CancellationException(fault);
   }
 }

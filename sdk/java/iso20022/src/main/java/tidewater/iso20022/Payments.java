@@ -1,7 +1,6 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -291,7 +290,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
   private Optional<Refusal> refusalNow(Item item) throws IOException, InterruptedException {
     try {
       return Optional.ofNullable(planFor(item).refusal);
-    } catch (UncheckedIOException | CancellationException noQuote) {
+    } catch (CancellationException noQuote) {
       return Optional.empty();
     }
   }

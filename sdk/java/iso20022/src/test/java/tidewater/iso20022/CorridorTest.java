@@ -156,6 +156,26 @@ class CorridorTest extends GatewayFixture {
   }
 
   @Test
+  void aFirmThatIsDownOrHangsHoldsUpNoOtherPayment() throws Exception {
+    String settings = US + "\nbank.BANKGB22XXX = localnet/wallets/bob.key";
+    String paid = forTheCustomer(transaction(UETR));
+    assertEquals(List.of("ACSC NARR"), run(settings, List.of(paid)));
+    for (String signal : List.of("STOP", "KILL")) {
+      String process = corridor.path("firms").path(BIC).path("process").asText();
+      assertEquals(0, new ProcessBuilder("sh", "-c", "kill -s " + signal + " " + process).start().waitFor());
+      var all = new ArrayList<String>();
+      for (int count = 0; count <= 400; count++) {
+        String next = forTheCustomer(inDollars()).replace("INV-42", signal + count);
+        all.add(count < 400 ? next : next.replace(BIC, "BANKGB22XXX"));
+      }
+      all.add(paid);
+      var answers = new ArrayList<>(Collections.nCopies(400, "PDNG NARR"));
+      answers.addAll(List.of("ACSC NARR", "ACSC NARR"));
+      assertEquals(answers, run(settings, all), signal);
+    }
+  }
+
+  @Test
   void returnsAndTheConnectorsRefundsShareOneCap() throws Exception {
     assertEquals(List.of("ACSC NARR"), run(US, List.of(forTheCustomer(transaction(UETR)))));
     String refund =
