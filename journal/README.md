@@ -183,6 +183,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Trying to break books](breaking-books.md)
 - [A connector for a bank without a validator](without-a-validator.md)
 - [A corridor between three firms](a-corridor.md)
+- [Trying to break the corridor](breaking-the-corridor.md)
 - [The connector's volumes: the largest bank, and 2,000 wallets](connector-volumes.md)
 - [The gateway asks other firms through its bank's connector](the-gateway-and-other-firms.md)
 - [A claim holds for one epoch](claims-and-losses.md)
