@@ -330,12 +330,14 @@ impl Archiver {
                 if history.is_spare(id) && !self.is_stopping => {}
             Task::Chunk(id) | Task::OldChunk(id) => {
                 let is_doubted = self.plan.lock().doubts.contains(&id);
+                let is_unread = history.shelf().is_read_back(id) == Some(false);
+                // One that is listed and unread is a hard link, of which no page was checked on its way.
                 let copied = match self.is_listed(id)? {
-                    true => Ok(false),
-                    false if is_doubted || history.shelf().is_read_back(id) != Some(false) => {
-                        copier.file(id)
+                    true if !is_unread => Ok(false),
+                    false if is_unread && !is_doubted => {
+                        copier.new_chunk(id, id.size_bytes > self.room_bytes()).map(|()| true)
                     }
-                    false => copier.new_chunk(id, id.size_bytes > self.room_bytes()).map(|()| true),
+                    _ => copier.file(id),
                 };
                 history.on_archived(id);
                 history.standing().on_copied(id, matches!(copied, Err(Failure::Unreadable(_))));

@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_archive::ArchiveConfig;
 use tidewater_history::{Archive, Archiver, Caching, FileId, Work};
 use tidewater_lab_disk::MemoryDisk;
-use tidewater_protocol::{Cut, Epoch, Height};
+use tidewater_protocol::{Block, Cut, Epoch, Height};
 use tidewater_replica::Replica;
 use tidewater_storage::disk::Folder;
 use tidewater_storage::{Identity, Options, Store};
@@ -134,43 +135,87 @@ fn a2_a_bad_page_that_the_sample_of_a_new_copy_misses_is_found_before_the_local_
     rig.archive().pages(id, Caching::Bypassed).check().unwrap();
 }
 
-#[test]
-fn a2_only_a_chunk_without_local_room_is_moved_and_only_to_a_marked_folder() {
-    let history = heavy();
-    let network = &history.network;
-    for (local_bytes, is_marked) in [(0, true), (0, false), (u64::MAX, true)] {
+/// A validator on a real disk, with its archive beside its data folder.
+struct InFolders {
+    root: tempfile::TempDir,
+    archive: Arc<Archive>,
+    chunks: Arc<tidewater_history::History>,
+    store: Store,
+    archiver: Archiver,
+    replica: Replica,
+}
+
+impl InFolders {
+    fn new(network: &TestNetwork, local_bytes: u64, is_marked: bool) -> Self {
         let root = tempfile::tempdir().unwrap();
         let identity = Identity { network: network.committee.network(), owner: 0 };
         let mut config = ArchiveConfig { needs_marker: !is_marked, ..ArchiveConfig::default() };
         config.resolve_paths(root.path());
         config.begin(&Archive::prefix_of(identity)).unwrap();
         let archive = Arc::new(Archive::new(config.objects().unwrap(), identity, [0; 32]));
-        let data = root.path().join("data");
-        let store = Store::open(Arc::new(Folder::open(&data).unwrap()), identity, Options::tiny());
-        let store = store.unwrap();
+        let data = Arc::new(Folder::open(root.path().join("data")).unwrap());
+        let store = Store::open(data, identity, Options::tiny()).unwrap();
         let chunks = tidewater_history::History::beside(&store, Some(archive.clone()));
         let archiver = Archiver::new(archive.clone(), chunks.clone(), store.clone(), local_bytes);
         let (committee, opening) = (network.committee.clone(), &network.opening_balances);
-        let mut replica = Replica::open(store, chunks.clone(), committee, opening).unwrap();
+        let replica = Replica::open(store.clone(), chunks.clone(), committee, opening).unwrap();
+        Self { root, archive, chunks, store, archiver, replica }
+    }
+
+    /// Gives the chunk, if the block ends a cut.
+    fn run(&mut self, history: &History, block: &Arc<Block>) -> Option<FileId> {
+        let (network, replica) = (&history.network, &mut self.replica);
+        let mut writes = Vec::from_iter(history.batches_of(block).into_iter().map(Write::Batch));
+        writes.push(Write::Commit(network.commit(std::slice::from_ref(block))));
+        replica.writer.write(writes).unwrap();
+        replica.executor.execute(block.clone()).unwrap();
+        replica.cutter.finish_due_cuts().unwrap();
+        let seal = replica.cutter.take_seal()?;
+        replica.writer.write(vec![Write::Seal(network.certify(seal.vote(Epoch(0))))]).unwrap();
+        Some(FileId::chunk(&self.chunks.table().newest().unwrap()))
+    }
+
+    fn path_of(&self, id: FileId) -> PathBuf {
+        self.root.path().join("data").join(id.name())
+    }
+}
+
+#[test]
+fn a2_only_a_chunk_without_local_room_is_moved_and_only_to_a_marked_folder() {
+    let history = heavy();
+    for (local_bytes, is_marked) in [(0, true), (0, false), (u64::MAX, true)] {
+        let mut own = InFolders::new(&history.network, local_bytes, is_marked);
         let mut ids = Vec::new();
         for block in &history.blocks[..20] {
-            let mut writes =
-                Vec::from_iter(history.batches_of(block).into_iter().map(Write::Batch));
-            writes.push(Write::Commit(network.commit(std::slice::from_ref(block))));
-            replica.writer.write(writes).unwrap();
-            replica.executor.execute(block.clone()).unwrap();
-            replica.cutter.finish_due_cuts().unwrap();
-            let Some(seal) = replica.cutter.take_seal() else { continue };
-            replica.writer.write(vec![Write::Seal(network.certify(seal.vote(Epoch(0))))]).unwrap();
+            let Some(id) = own.run(&history, block) else { continue };
             let now = Duration::from_secs(10 * block.height().0);
-            while archiver.step(now).is_ok_and(|work| work != Work::None) {}
-            let id = *ids.push_mut(FileId::chunk(&chunks.table().newest().unwrap()));
-            let names = fs::metadata(data.join(id.name())).unwrap().nlink();
+            while own.archiver.step(now).is_ok_and(|work| work != Work::None) {}
+            ids.push(id);
+            let names = fs::metadata(own.path_of(id)).unwrap().nlink();
             assert_eq!(names == 2, is_marked && local_bytes == 0);
         }
-        assert_eq!(chunks.shelf().has(ids[0]), !is_marked || local_bytes > 0);
-        fs::remove_dir_all(&data).unwrap();
-        archive.pages(ids[0], Caching::Bypassed).check().unwrap();
+        assert_eq!(own.chunks.shelf().has(ids[0]), !is_marked || local_bytes > 0);
+        fs::remove_dir_all(own.root.path().join("data")).unwrap();
+        own.archive.pages(ids[0], Caching::Bypassed).check().unwrap();
+    }
+}
+
+#[test]
+fn a1_no_stop_is_clean_while_a_moved_chunk_has_a_bad_page_that_no_sample_reads() {
+    let history = heavy();
+    for is_spoiled in [false, true] {
+        let mut own = InFolders::new(&history.network, 0, true);
+        let id = history.blocks.iter().find_map(|block| own.run(&history, block)).unwrap();
+        let mut bytes = fs::read(own.path_of(id)).unwrap();
+        bytes[HIDDEN_BYTE] ^= u8::from(is_spoiled);
+        fs::write(own.path_of(id), bytes).unwrap();
+        while own.archiver.step(Duration::ZERO).unwrap() != Work::None {}
+        assert_eq!(fs::metadata(own.path_of(id)).unwrap().nlink(), 2);
+
+        // A stop has an archiver of its own. That also spot-checks files as small as this, so a plain one stands in.
+        let next = Archiver::new(own.archive, own.chunks, own.store, u64::MAX);
+        (0..60).for_each(|second| _ = next.step(Duration::from_secs(second)));
+        assert_eq!(next.is_behind(), is_spoiled);
     }
 }
 
