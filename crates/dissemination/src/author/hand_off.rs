@@ -163,7 +163,7 @@ impl HandOff {
             // One that is new gets a single parcel at a time.
             let most_bytes = if helper.has_batched { step.limits.soon_bytes() } else { 0 };
             presence.is_live(step.now, peer)
-                && !presence.is_slow(peer)
+                && (matches!(among, Among::Returners) || !presence.is_slow(peer))
                 && (are_most_late || !is_late(helper))
                 && helper.rests_until <= step.now
                 && helper.unseen_bytes <= most_bytes

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::fetch::BACKLOG_AFTER;
 use crate::limits::Limits;
 
 /// The most that such an executor may lose. One that is three times as fast as the load, as P6
@@ -48,9 +49,16 @@ impl Execution {
         self.loss = self.loss.saturating_sub(time_for(size_bytes, limits));
     }
 
+    /// Whether it is far behind, and not by choice.
+    pub fn is_catching_up(&self) -> bool {
+        self.lag.time > BACKLOG_AFTER && self.delay.is_none()
+    }
+
     /// The part of the lag that flow control is to shorten.
     pub fn wait(&self, is_slow: bool) -> Duration {
-        if is_slow || self.lag.is_outrun || self.lag.lacks_batch {
+        if self.lag.lacks_batch {
+            Duration::ZERO
+        } else if is_slow || self.lag.is_outrun {
             self.loss.saturating_sub(LONGEST_LOSS)
         } else {
             self.lag.time
@@ -60,7 +68,9 @@ impl Execution {
     /// Lets `time` pass, in which batches have waited so long at a slow member. The executor gives
     /// way quickly and gains slowly, since a burst of it would make them wait again.
     pub fn pass(&mut self, time: Duration, wait: Option<Duration>, limits: &Limits) {
-        let wait = wait.filter(|wait| !wait.is_zero() && self.lag.time < LONGEST_LOSS);
+        // Under a light load, execution is not why batches wait.
+        let is_busy = 4 * limits.carried_bytes_per_s > limits.first_bytes_per_s();
+        let wait = wait.filter(|wait| !wait.is_zero() && is_busy && self.lag.time < LONGEST_LOSS);
         self.gives_way = wait.is_some_and(|wait| wait > limits.bearable_wait());
         let delay = wait.map(|wait| {
             let ease = limits.bearable_wait().div_duration_f64(wait);

@@ -14,7 +14,8 @@ impl Dissemination {
         let reserved_bytes = parcel.most_counted_bytes().min(self.limits.max_batch_bytes);
         let is_welcome = (1..=self.limits.max_batch_bytes).contains(&parcel.size_bytes())
             && self.writes.has_room()
-            && !self.limits.is_slow
+            // Its first seconds make one that has been away look slow, but its uplink is idle (D16).
+            && (!self.limits.is_slow || self.execution.is_catching_up())
             && !self.has_accepted_loss
             && self.wait_at(step.now) <= step.limits.patience()
             && !self.intake.is_banned(step.now, from)

@@ -483,12 +483,20 @@ fn d22_a_slow_member_puts_execution_off_while_batches_wait_and_not_without_limit
         (0..tenths).for_each(|_| cluster.run(ms(100)));
         cluster.input(0, |machine, now, _| Some(now.ledger.since(machine.executes_until(now)?)))
     };
+    let set_slow = |cluster: &mut Cluster, slow: &[u16]| {
+        let slow = SignerSet::from_iter(slow.iter().copied().map(ValidatorIndex));
+        cluster.input(0, |machine, _, _| machine.set_slow_members(slow));
+    };
     cluster.set_disk(0, Disk::Stuck);
     flood(&mut cluster, 1, 1, 1);
-    assert_eq!(delay_after(&mut cluster, 1_000, 10), None, "when all are slow, none is");
+    set_slow(&mut cluster, &[0]);
+    assert_eq!(delay_after(&mut cluster, 1_000, 10), None, "a light load is not worth it");
+    assert!(!cluster.input(0, |machine, _, _| machine.turns_clients_away()));
 
-    let slow = SignerSet::from_iter([ValidatorIndex(0)]);
-    cluster.input(0, |machine, _, _| machine.set_slow_members(slow));
+    set_slow(&mut cluster, &[]);
+    offer(&mut cluster, &[1, 2, 3], 30);
+    assert_eq!(delay_after(&mut cluster, 1_000, 10), None, "when all are slow, none is");
+    set_slow(&mut cluster, &[0]);
     assert!(delay_after(&mut cluster, 1_000, 10) > Some(ms(1_800)));
     assert!(cluster.input(0, |machine, _, _| machine.turns_clients_away()));
     assert_eq!(delay_after(&mut cluster, 20_000, 2), None);
