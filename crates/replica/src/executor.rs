@@ -229,7 +229,9 @@ impl Executor {
         }
         let handover = ledger.head_handover().inspect(|it| self.compare_with_certified(it));
         let is_certified = certified.is_some_and(|it| it.statement.epoch == self.epoch);
-        Executed { results, is_certified, junk_bytes, skipped, handover: handover.map(Box::new) }
+        let (handover, awaits_declarations) =
+            (handover.map(Box::new), governance.awaits_declarations());
+        Executed { results, is_certified, junk_bytes, skipped, awaits_declarations, handover }
     }
 
     fn compare_with_certified(&self, ours: &Handover) {

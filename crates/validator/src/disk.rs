@@ -286,6 +286,8 @@ pub struct Executed {
     pub junk_bytes: Vec<(ValidatorIndex, u32)>,
     /// Its transfers that got no place in the log.
     pub skipped: Skipped,
+    /// Whether a change of the committee or the rules waits for members' declarations.
+    pub awaits_declarations: bool,
     /// What comes next, if it is the last block of its epoch.
     pub handover: Option<Box<Handover>>,
 }

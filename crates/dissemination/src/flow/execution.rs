@@ -1,15 +1,16 @@
 //! How far execution lags, how much of that counts as a wait (D2), and when it is put off (D22).
 //!
 //! A quorum needs a member's disk and its votes, but receipts need only f+1 executors (R1). So an
-//! executor that is slower than most holds nobody up, until it has lost so much that a handover would.
+//! executor that is slower than most holds nobody up, until it has lost too much or the committee
+//! is to change.
 
 use std::time::Duration;
 
 use crate::fetch::BACKLOG_AFTER;
 use crate::limits::Limits;
 
-/// The most that such an executor may lose. One that is three times as fast as the load, as P6
-/// assumes, then keeps a handover waiting for 7 s.
+/// The most that such an executor may lose. That is well short of where it would stop voting (C2), or
+/// restart from a checkpoint (E14).
 const LONGEST_LOSS: Duration = Duration::from_secs(20);
 
 /// What the rest of the validator says of its executor.
@@ -34,6 +35,8 @@ pub(crate) struct Execution {
     pub delay: Option<Duration>,
     /// Whether that delay grows. Nothing is fetched then: pushes come first, and may yet bring it.
     pub gives_way: bool,
+    /// Whether we must declare ourselves ready for an amendment, which only one that has caught up does.
+    pub is_awaited: bool,
 }
 
 impl Execution {
@@ -55,13 +58,15 @@ impl Execution {
     }
 
     /// The part of the lag that flow control is to shorten.
-    pub fn wait(&self, is_slow: bool) -> Duration {
+    pub fn wait(&self, limits: &Limits) -> Duration {
         if self.lag.lacks_batch {
             Duration::ZERO
-        } else if is_slow || self.lag.is_outrun {
-            self.loss.saturating_sub(LONGEST_LOSS)
-        } else {
+        } else if !limits.is_slow && !self.lag.is_outrun {
             self.lag.time
+        } else if self.is_awaited {
+            self.loss.min(limits.horizon)
+        } else {
+            self.loss.saturating_sub(LONGEST_LOSS)
         }
     }
 
@@ -70,7 +75,8 @@ impl Execution {
     pub fn pass(&mut self, time: Duration, wait: Option<Duration>, limits: &Limits) {
         // Under a light load, execution is not why batches wait.
         let is_busy = 4 * limits.carried_bytes_per_s > limits.first_bytes_per_s();
-        let wait = wait.filter(|wait| !wait.is_zero() && is_busy && self.lag.time < LONGEST_LOSS);
+        let may_lag = is_busy && !self.is_awaited && self.lag.time < LONGEST_LOSS;
+        let wait = wait.filter(|wait| !wait.is_zero() && may_lag);
         self.gives_way = wait.is_some_and(|wait| wait > limits.bearable_wait());
         let delay = wait.map(|wait| {
             let ease = limits.bearable_wait().div_duration_f64(wait);

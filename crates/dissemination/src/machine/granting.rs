@@ -25,6 +25,11 @@ impl Dissemination {
         self.execution.set_lag(lag);
     }
 
+    /// Says whether a quorum must have executed before an amendment can take force (D22).
+    pub fn set_execution_awaited(&mut self, is_awaited: bool) {
+        self.execution.is_awaited = is_awaited;
+    }
+
     /// The latest date of a block that the executor may have, if a quorum may be waiting for us and
     /// no client is (D22).
     pub fn executes_until(&self, now: Now) -> Option<Timestamp> {
@@ -41,7 +46,7 @@ impl Dissemination {
     pub(super) fn wait_at(&self, now: Uptime) -> Duration {
         let oldest = [self.intake.oldest_check(), self.writes.oldest()].into_iter().flatten();
         let inside: Duration = oldest.map(|since| now.since(since)).sum();
-        self.limits.lateness + inside + self.execution.wait(self.limits.is_slow)
+        self.limits.lateness + inside + self.execution.wait(&self.limits)
     }
 
     /// What the next epoch starts from.
@@ -83,7 +88,10 @@ impl Dissemination {
             *used.select_nth_unstable(self.limits.size - self.committee.one_honest()).1;
         self.limits.lateness = self.intake.lateness(step.now, &step.limits);
         let time = self.controller.on_wait(step.now, self.wait_at(step.now), &step.limits);
-        self.execution.pass(time, self.limits.is_slow.then(|| self.wait()), &step.limits);
+        // Of those who do not, f may lie, and receipts need f+1 (R1).
+        let may_put_off =
+            self.limits.is_slow && self.presence.slow.len() <= self.committee.max_faulty();
+        self.execution.pass(time, may_put_off.then(|| self.wait()), &step.limits);
         if self.granter.is_news(self.grant().window_bytes) {
             self.send_grants(step, 0);
         }

@@ -457,6 +457,10 @@ fn d4_windows_close_again_on_an_executor_that_falls_further_behind_after_a_backl
     assert!(!waits_after(4, 2), "it owes nothing for the rest of its backlog");
     assert!(!waits_after(10, 1));
     assert!(waits_after(8, 0));
+    assert!(!waits_after(4, 2));
+    cluster.input(0, |machine, _, _| machine.set_execution_awaited(true));
+    (0..10).for_each(|_| cluster.run(ms(100)));
+    assert!(cluster.status(0).wait > ms(500), "an amendment needs it to catch up");
 }
 
 /// It refuses clients, so its uplink is idle while the others carry those and serve its backlog.
@@ -496,7 +500,12 @@ fn d22_a_slow_member_puts_execution_off_while_batches_wait_and_not_without_limit
     set_slow(&mut cluster, &[]);
     offer(&mut cluster, &[1, 2, 3], 30);
     assert_eq!(delay_after(&mut cluster, 1_000, 10), None, "when all are slow, none is");
+    set_slow(&mut cluster, &[0, 1]);
+    assert_eq!(delay_after(&mut cluster, 1_000, 2), None, "with a liar, too few would execute");
     set_slow(&mut cluster, &[0]);
+    cluster.input(0, |machine, _, _| machine.set_execution_awaited(true));
+    assert_eq!(delay_after(&mut cluster, 1_000, 2), None, "it must catch up to declare");
+    cluster.input(0, |machine, _, _| machine.set_execution_awaited(false));
     assert!(delay_after(&mut cluster, 1_000, 10) > Some(ms(1_800)));
     assert!(cluster.input(0, |machine, _, _| machine.turns_clients_away()));
     assert_eq!(delay_after(&mut cluster, 20_000, 2), None);

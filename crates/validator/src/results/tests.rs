@@ -72,6 +72,7 @@ impl Script {
         let executed = Executed {
             results: TRUE,
             is_certified: false,
+            awaits_declarations: false,
             junk_bytes: Vec::new(),
             skipped: Default::default(),
             handover: None,
@@ -199,6 +200,7 @@ fn a_block_without_entries_or_with_a_stored_certificate_is_not_signed() {
         let executed = Executed {
             results,
             is_certified,
+            awaits_declarations: false,
             junk_bytes: Vec::new(),
             skipped: Default::default(),
             handover: None,
@@ -375,6 +377,7 @@ fn h8_an_epochs_last_blocks_are_announced_as_soon_as_all_are_executed() {
     let last = Executed {
         results: old(5_000),
         is_certified: false,
+        awaits_declarations: false,
         junk_bytes: Vec::new(),
         skipped: Default::default(),
         handover: None,

@@ -404,6 +404,7 @@ impl Validator {
             Execution::Done(executed) => {
                 let block = self.chain.on_executed(executed.results.height);
                 self.dissemination.on_executed(self.now, &block, &mut self.from_dissemination);
+                self.dissemination.set_execution_awaited(executed.awaits_declarations);
                 self.results.on_executed(now, &executed, actions);
                 executed.handover.into_iter().for_each(|it| self.handover.on_last_block(it));
             }
