@@ -11,7 +11,7 @@ The guide and its TypeScript client worked as written.
 | A listed firm's own program, which proposed wrong things | about 35 cases, and 3,000 mutated orders | | all that was signed was what the bank had been shown; finds 1 and 3 |
 | Five feeds of 300 and of 1,500 wallets, from the log or from statements, four of them with `--keep 12s` | 157,595 movements | 56 kills and pauses | every reader and webhook got all, and what was pruned could be filed again |
 | Databases of 5a038357, in SQLite and PostgreSQL | 9,000 movements, 6,000 keys | a kill during the first start | whole, and every repeat got its old answer |
-| Two gateways at once, beside the connector's refunds | twice 600 payments and 240 returns | 91 kills, 16 lost outboxes | each paid once, and no return beyond the cap |
+| Two gateways at once, beside the connector's refunds | twice 600 payments and 240 returns | 91 kills, 16 lost outboxes | each paid once, and no return beyond the cap; find 7 |
 
 The check read the verified log, and compared it with every answer, proposal, feed, webhook, signed balance and statement. It demanded this:
 
@@ -35,7 +35,9 @@ No fault made a key pay twice. The finds came from reading a promise, and asking
 | 4 | The directory expired without a log line, a metric or an alert. | 588f7417 | it has all three |
 | 5 | With 4,000 callers and a bank that takes 2 s, payments fell from 250 a second to as few as 14. The wait for a place counted towards the firm's 10 s. | 0c8d0471 | 182 to 234 a second |
 | 6 | One firm that was down stopped the gateway for all: 0 of 700 payments to a healthy bank were made, and a repeat called 451 paid ones `PDNG`. | b40fe48a | 700 of 700 |
+| 7 | After a connector's refund, the repeat of a return that had got `AM09` was `PDNG`, and told of an accepted loss. The gateway looked at its rejections before it had counted that refund. | open | |
 
+The gateway's check missed find 7, since it took no `PDNG` for a contradiction. It showed only in a last run without faults that left 44 returns pending.
 One of the four reconciled runs came after all the connector's mends, and one of the gateway's after its own.
 Once a firm has left the directory, a repeat that names its BIC gets 422, even if the key is paid. That stays: look the key up.
 
