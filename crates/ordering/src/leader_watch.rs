@@ -252,11 +252,16 @@ impl LeaderWatch {
 
     /// Whether an election may only need more time. If the honest all vote alike and none gives up, they
     /// need nobody else, and otherwise everyone hears of it. But any liar can feign dissent, so a patient
-    /// election pays no heed to that. It waits for the slow, and whoever has complained already is not.
+    /// election pays no heed to that. It waits for the slow, and one that complains without a vote is not.
     fn is_worth_waiting_for(&self, findings: Findings<'_>, view: &View) -> bool {
         let is_unanimous = !findings.timeouts.has_anyone_given_up()
             && (view.leader.is_some() || findings.votes.is_unanimous(view.round));
-        let is_waiting = |it| self.complaints.get(&it).is_none_or(|&(round, _)| round < view.round);
+        let is_of_round =
+            |it| matches!(it, Message::Vote(vote) if vote.statement.block.round == view.round);
+        let is_waiting = |it| {
+            self.complaints.get(&it).is_none_or(|&(round, _)| round < view.round)
+                || findings.votes.cast_by(it).any(is_of_round)
+        };
         is_unanimous || (view.timing.is_patient() && !lacks_quorum(findings, view, is_waiting))
     }
 
