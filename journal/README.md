@@ -61,6 +61,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [Fewer rules in dissemination](fewer-dissemination-rules.md)
 - [A bare quorum: forgers, slow hosts and the window](bare-quorum.md)
 - [Those who catch up, help](a-third-returns.md)
+- [A third that withholds, reads, crawls or flaps](withholders-and-readers.md)
 - [A slow member steps back](stepping-back.md)
 
 ## Ordering

@@ -1,6 +1,7 @@
 # What a slow member fetches and serves
 
 **This is built (47fd7e4a), and not merged.** We ran the simulator's tests only together with [two changes to the SDK](busy-within-a-second.md#what-was-removed-and-what-had-to-stay), and one of them failed.
+A slow member [now serves at the floor](withholders-and-readers.md) all the same.
 
 ## The problem
 

@@ -74,3 +74,5 @@ A third reader found that the added assertion only makes the mark stricter: its 
 **With [one controller](../one-controller.md)** the small case still fails. In a trace of the older code, the client beside each validator took a third of its host, and the tunnel and the kernel a quarter.
 The validators then carried 1,600 to 2,300 of the 4,000 that were offered, so the waits were those of a backlog in the SDK. Inside a validator a transfer took 3.4 to 4.1 s. We did not run `starved-liars-100` again.
 A fresh seed of the small case carried 3,776 in place of 1,920, and held, with a p99 of 6.8 s. We have not traced the seeds that still fail.
+
+**The small case now holds** in all 20 seeds, and has lost its mark. [The run among 100 still fails](../withholders-and-readers.md#the-campaigns).
