@@ -24,3 +24,8 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 ## Not tried since the fixes
 
 Validators with wrong clocks against the outboxes. Books from a real bucket, or from coded history under load. Guided fuzzing with books, and any fuzzing of the Rust copy's files beyond random damage. A real S3 service.
+
+## Since the lagging member
+
+- **A power loss of all four, on a starved machine.** `acks_survive_a_power_loss_everywhere_and_disks_that_forget` once had no receipt for 10.7 s, with 170 runnable threads on 32 cores. In 20 starved runs each, the median gap was 6.0 s at b23c384e and 5.8 s later, and the worst 8.6 and 11.2 s. We did not trace it. It may be known-26.
+- **Seed 31000010** of the wide seeds fails a check that a member serves a fifth of its clients, since [it has stepped back](withholders-and-readers.md).

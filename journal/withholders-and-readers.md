@@ -91,7 +91,7 @@ A comparison on a quiet machine was lost to a mistake in our script, and its loa
 | the same kinds, with credit at the commit | 712 | none |
 | 21 situations among 100 or 31, one fresh seed each | 21 | `hot-spot`, as marked |
 
-In seed 31000010 a member's syncs take 100 ms, so it steps back (D21), and served 11 of its last 57 transfers. The check demanded a fifth, and is older than that rule. Of such a member it now demands at least one.
+In seed 31000010 a member's syncs take 100 ms, so it steps back (D21), and served 11 of its last 57 transfers. The check demands a fifth, and is older than that rule. b442b7c6 demanded only one of any member with a slow disk. A review found that looser, since it also excuses one that has not stepped back, so we took it back. That seed still fails. A check as strict would count only what was sent while the member had not stepped back.
 `third-returns` among 31 is on an edge. Seed 0 had 1.93 s before, 2.7 s with these changes, and 13 s with credit at the commit. The returners then counted as slow for long, and so got no parcels. Letting them help again gave 1.79 s.
 
 | mark | state |

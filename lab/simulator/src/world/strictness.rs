@@ -55,10 +55,8 @@ impl World<'_> {
             let at_home = last.clone().filter(|it| it.submission.home == host.validator.0);
             let at_home =
                 at_home.filter(|it| !it.was_cut_off || it.first_asked != Some(host.validator));
-            // One whose disk is slow steps back, and owes only a batch now and then (D21).
-            let is_slow = self.hosts[host.index()].condition.extra_sync_us > 0;
             let is_useless = own.len().max(at_home.count()) >= LEAST_TRANSFERS
-                && served(&own) <= if is_slow { 0 } else { own.len() / 5 }
+                && served(&own) <= own.len() / 5
                 && served(&others) > others.len() / 2;
             let detail =
                 format!("{host} served {} of its last {} transfers", served(&own), own.len());
