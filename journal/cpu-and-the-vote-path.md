@@ -27,7 +27,7 @@ One machine cannot run 100 validators at the target. So we used two rigs on a qu
     --validators 100 --rate 15000 --batch-interval-ms 800 --block-interval-ms 800 --seconds 17 --warm-up 6
 
 The **25** have the real timers, and so the real number of wake-ups. The **100** run ten times slower, and have the real number of messages in each tick. Timers that do not slow down, such as pings, weigh ten times too much there.
-The builds were told to start the threads of four cores. The first run on each fresh machine was slow, probably because its memory was new. It is marked †.
+Except in the totals, the builds were told to start the threads of four cores. The first run on each fresh machine was slow, probably because its memory was new. It is marked †.
 
 ## What each change gains by itself
 
@@ -114,8 +114,18 @@ The worst gap is the gateway's, at a fifth of Java's outbox.
 
 ## Together
 
-**We did not time all of this together against 5a038357.** The gains above add up to about 0.1 cores with IFMA, which would be 0.85 times 5a038357, and to 0.2 without it. [The disk's passes](passes-over-a-byte.md) add their own.
-The later visits to 100 hosts got processors without IFMA, so they cannot be compared with the 1.26.
+5a038357 and a163071c ran in turn as the 100, for 15 s each, with the threads of their own share of the machine. The new build also has all other changes since, such as those to flow control and the disk.
+
+| | 5a038357 | a163071c |
+|---|---|---|
+| µs a transfer | stopped after 80 s†, 16.9, 17.8 | 26.0†, 13.9, 14.2 |
+| cores | 0.23, 0.26 | 0.20†, 0.19, 0.19 |
+| p99, ms | 2,136, 3,076 | 21,250†, 1,812, 1,877 |
+
+† The machine's host took much of its CPU during the first pair.
+
+**That is 0.81 times, by two sound pairs, where the target is 0.65.** Part of the gain needs a processor without IFMA, so with it we estimate 0.85. The later visits to 100 hosts got processors without IFMA, and cannot be compared with the 1.26.
+The lab of 5a038357 has no `--books`. With `--books 1`, 16 new validators at 24,800 a second took 0.52, 0.49 and 0.47 cores, where [dbb4da46 had taken](winning-back-cpu.md#together) 0.62 to 0.70 on another machine. We did not time the ceiling.
 
 ## What stands in the way
 
