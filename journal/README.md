@@ -104,6 +104,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [One scheduler: payments before reads](one-scheduler.md)
 - [Credit, from the executor back to the client](credit.md), whose capacity is replaced by the next entry
 - [One controller, which steers by the wait](one-controller.md)
+- [What a quorum needs of a slow member](a-needed-member.md)
 - [Goodput under overload](goodput.md)
 - [A hundred validators on a machine that is too small](too-small-a-machine.md)
 - [A review of flow control](review-of-flow-control.md)

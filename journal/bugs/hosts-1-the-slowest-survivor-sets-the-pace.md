@@ -10,7 +10,9 @@ A starved host takes its usual short waits for a queue. It measures its capacity
 
 **Fix.** A slow member is spared all that a quorum does not need from it (D21), and [one controller](../one-controller.md) steers the window by the measured wait. 31 simulated validators then carry all of the load, with a p99 of 1.4 to 1.7 s, and 100 with 1.8 s.
 
-**What is left.** [On 31 real hosts](../a-third-down-on-hosts.md), three runs of six stopped for up to 6 s, and had a median of 8 to 12 s: a survivor was 3 s or more behind at the crash. No test has that case yet.
+**The stops.** [On 31 real hosts](../a-third-down-on-hosts.md), three runs of six stopped for up to 6 s: a survivor was 3 s or more behind at the crash. [It held back what a quorum had granted](../a-needed-member.md), and that is mended. `survivors_that_could_not_keep_up_before_the_crash_soon_carry_the_load` has the case.
+
+**What is left.** No real run has met 1.5 s. 100 hosts that were nearly full when calm carried 113,000, against 65,000 before.
 In the simulator, a batch still takes 0.5 s to be ordered and 0.4 s to be committed, because every statement and vote must cross a host whose cores are taken half of the time. That leaves little of 1.5 s for the tail.
 
 **Tests.** `the_load_is_carried_in_time_with_a_third_down_and_three_starved_survivors` has 13 validators at 120,000 a second, and has lost its mark.
