@@ -174,8 +174,11 @@ final class Returns {
       bank.rejections().add(note);
       return Settlement.ended(Status.rejected(new Refusal("AM09", "only " + rest + " is left to return")));
     }
-    check(!bank.rejections().holds(note), "it was rejected before the members accepted a loss; to pay it, give it a new RtrId");
     Reference next = nextNumber(name);
+    // A used number pays nothing. Its holder, such as a connector's refund, is counted first and may leave no room.
+    check(
+        book.search(next).isPresent() || !bank.rejections().holds(note),
+        "it was rejected before the members accepted a loss; to pay it, give it a new RtrId");
     Settlement payment = pay(it, credit, next, conditions);
     return () -> {
       try {

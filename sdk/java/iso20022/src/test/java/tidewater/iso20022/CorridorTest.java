@@ -186,7 +186,7 @@ class CorridorTest extends GatewayFixture {
     JsonNode first = call(BIC, "payments", "REFUND-1", refund);
     assertEquals("applied", first.path("status").asText(), first.toString());
     String message = ReturnsTest.returns("a 226.26", "b 100");
-    for (String outbox : List.of("", "\noutbox = empty")) {
+    for (String outbox : List.of("", "", "\noutbox = empty")) {
       assertEquals(List.of("RJCT AM09", "ACSC NARR"), run(BIC + outbox, message));
     }
     assertTrue(call(BIC, "payments", "REFUND-2", refund).toString().contains("AM09"));
