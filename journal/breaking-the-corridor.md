@@ -35,10 +35,10 @@ No fault made a key pay twice. The finds came from reading a promise, and asking
 | 4 | The directory expired without a log line, a metric or an alert. | 588f7417 | it has all three |
 | 5 | With 4,000 callers and a bank that takes 2 s, payments fell from 250 a second to as few as 14. The wait for a place counted towards the firm's 10 s. | 0c8d0471 | 182 to 234 a second |
 | 6 | One firm that was down stopped the gateway for all: 0 of 700 payments to a healthy bank were made, and a repeat called 451 paid ones `PDNG`. | b40fe48a | 700 of 700 |
-| 7 | After a connector's refund, the repeat of a return that had got `AM09` was `PDNG`, and told of an accepted loss. The gateway looked at its rejections before it had counted that refund. | open | |
+| 7 | After a connector's refund, the repeat of a return that had got `AM09` was `PDNG`, and told of an accepted loss. The gateway looked at its rejections before it had counted that refund. | 957b8851 | each repeat gets `AM09` |
 
 The gateway's check missed find 7, since it took no `PDNG` for a contradiction. It showed only in a last run without faults that left 44 returns pending.
-One of the four reconciled runs came after all the connector's mends, and one of the gateway's after its own.
+One of the four reconciled runs came after all the connector's mends, and one of the gateway's after the sixth. The seventh was checked only by its own case and the gateway's tests.
 Once a firm has left the directory, a repeat that names its BIC gets 422, even if the key is paid. That stays: look the key up.
 
 ## Not tried
