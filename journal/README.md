@@ -237,6 +237,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 - [A load generator that leaves the machine to the validators](load-generator.md)
 - [Checking a run that is too large to move](checking-from-outside.md)
 - [Trying to break the fixes for time, lone members, recoveries and old versions](breaking-the-roots.md)
+- [Trying to break the lagging member, and the fewer passes](breaking-the-lagging-member.md)
 - [Slow log writes did not bring the collapse back](slow-log-writes.md)
 - [Review of the doubles, the checksums and the changed fault tests](review-of-flow-and-handovers.md)
 - [A review of the checks that became weaker](review-of-the-weakened-checks.md)
