@@ -7,7 +7,7 @@ One machine cannot say: its 32 cores carry a tenth of that load with 100 validat
 
 ## Method
 
-100 hosts of 4 vCPUs (AMD EPYC, with IFMA), shared with other tenants, over the reference round trips, with packets of up to 60,000 bytes. Each runs a validator, its archive on the same disk, its bank's client, and a tunnel that adds the delays.
+100 hosts of 4 vCPUs (AMD EPYC, with IFMA; later visits got slower kinds), shared with other tenants, over the reference round trips, with packets of up to 60,000 bytes. Each runs a validator, its archive on the same disk, its bank's client, and a tunnel that adds the delays.
 The load is 150,000 a second with `--banks 0.1 --hot-wallets 2:0.2`, 4 million wallets and deadlines of 20 s. Faults strike 33 random validators in second 7. Each figure is **one run** of 15 to 42 s. Tables count from second 5 if calm, and else from second 11.
 [The lab](../lab/README.md#where-the-time-goes) says how they are recorded and made.
 
@@ -137,6 +137,125 @@ The machines mostly wait, and they wait for the tail. So the work is to change w
 
 The question: with a third killed and survivors that have lost half of their CPU or more, which of the changes that followed remove the stop, and what does each gain by itself? One machine has neither the tunnels nor the other tenants.
 
-The next question needs all 100, since a tick's fixed costs and the slowest of 67 hosts grow with the committee: do those changes together carry the load with a third down, away or withholding, and what is left to mend?
+From here on, a *starved* survivor loses half of every core, other tenants included, to a real-time loop that runs 12 ms at a time. Unlike the lab's `slow-cpu`, that slows its tunnel and its client too, which leaves the validator about 0.9 cores.
+These hosts had no AVX-512, and a calm validator took 2.1 cores. Ten were killed and three starved. Each row is one run of 30 or 60 s. Other tenants differ from run to run, so small differences mean nothing.
 
-The last questions: what does the finished code do at full size, in turn with 5a038357, also through restarts and a change of keys? And what do ordinary packets and their loss cost, which relays on one machine cannot show?
+| build | the three lose | most stolen, cores | carried from second 11 | stall | accepted p99 |
+|---|--:|--:|--:|--:|--:|
+| b23c384e; the leader is among the dead | 50% | 1.1 | 135,000 | 2.1 s | 11.3 s |
+| with one read of a new chunk | 50% | 0.5 | 149,000 | 2.0 s | 8.0 s |
+| that, and freed memory kept for 10 s | 50% | 0.2 | 147,000 | 1.9 s | 8.0 s |
+| that read, and chunks linked into the archive | 50% | 0.7 | 153,000 | 1.9 s | 7.2 s |
+| the first draft of [a needed member](a-needed-member.md) | 50% | 1.9 | **119,000** | **3.7 s** | **16.9 s** |
+| b23c384e | 65% | 1.0 | 103,000 | 5.5 s | 16.6 s |
+| that draft, for 60 s | 65% | 1.4 | **84,000, falling to 30,000** | 1.0 s | 16.5 s |
+
+A healthy host read 88 MB a second in place of 232. Keeping freed memory took the zeroing of pages from 3.3% to 0.25% of a starved host's samples. The draft removed the stop where a member's execution lagged, but lost more once that lag passed its bound.
+
+## The second table: 3a8a3c9d
+
+The question needs all 100, since a tick's fixed costs and the slowest of 67 hosts grow with the committee: do those changes together carry the load with a third down, away or withholding? And what do restarts and a change of keys cost?
+
+We got two sets of 100 hosts, both slower than the first, so compare only within a set. By their instruction sets they are Zen 4, with IFMA, and Zen 3, without. The Zen 3 hosts ran a build just before 2fdbb195. During two of their runs, the hosts also unpacked a program of 100 MB.
+5a038357 ran on the same hosts with the same seeds, right after the new build. Faults count from second 11, but waits from second 5. They are those of the acked transfers, and deadlines of 20 s cap them.
+
+| Zen 4 | carried a second | p50 / p99 ms | five trips | times that limit | cores | 5a038357 |
+|---|--:|--:|--:|--:|--:|---|
+| calm | all | 695 / 1,070 | 434 / 518 | 1.6 / 2.1 | 1.46 | 748 / 1,761, on 1.59 cores |
+| a third killed, and three survivors starved | **133,000** | 4,866 / 18,727 | 594 / 682 | **8 / 27** | 1.41 | 7,000 a second |
+| 600,000 offered | 207,000 | 1,671 / 3,783 | 434 / 518 | **4 / 7** | 1.67 | |
+| `--books 1`; seven clients did not start in time | all 139,000 | 928 / 1,631 | 434 / 518 | 2.1 / 3.1 | 1.67 | |
+
+| Zen 3 | carried a second | p50 / p99 ms | cores | b23c384e | 5a038357 |
+|---|--:|--:|--:|---|---|
+| calm | all | 901 / 1,516 | 1.87 | | 123,000, at 2,490 / 10,035 |
+| a third killed, and three survivors starved | **113,000** | 2,783 / 10,404 | 1.63 | 65,000 | 63,000 |
+| the same, but they return after 15 s | **120,000** | 2,779 / 15,901 | | | |
+| 450,000 offered | 157,000 | 1,639 / 3,779 | 1.80 | 159,000, at 2,128 / 4,788 | |
+
+P1 to P7 held in each. In 5a038357's run with a third killed on Zen 4, other tenants took up to 2.6 cores from a survivor, against 1.5 in the new build's. So that pair flatters us. On Zen 3 it was the other way round: 0.9 against 1.7.
+Refusals under overload took 0.4 s at the median. Their p99 was 1.0 s on Zen 3 (3.2 s with b23c384e), and **7.8 s** on Zen 4.
+
+Calm, on Zen 4:
+
+| mean ms | in all | to the seal | to the proposal | to the commit | to the results | to the receipt |
+|---|--:|--:|--:|--:|--:|--:|
+| typical | 695 | 67 | 288 | 320 | 11 | 9 |
+| slowest 1% | 1219 | 186 | 432 | 445 | 125 | 32 |
+
+| ms since the seal | half / 90% / last | the limit | its own delay: half / 90% / last | that last, at p99 | most often that last |
+|---|--:|--:|--:|--:|--:|
+| push arrived | 100 / 160 / 823 | 60 / 118 / 142 | 22 / 52 / 723 | 7276 | 29 (73%), 39 (13%), 27 (6%) |
+| checked | 104 / 164 / 825 | 60 / 118 / 142 | 2 / 9 / 34 | 177 | 27 (11%), 29 (9%), 53 (5%) |
+| synced | 113 / 178 / 1036 | 60 / 118 / 142 | 6 / 19 / 180 | 777 | 29 (52%), 27 (13%), 39 (7%) |
+| sent the statement | 149 / 214 / 392 | 60 / 118 / 142 | 35 / 72 / 82 | 113 | 96 (5%), 38 (3%), 45 (2%) |
+| the leader had it | 221 / 295 / 509 | 124 / 194 / 232 | 6 / 19 / 80 | 1209 | 29 (43%), 27 (10%), 30 (7%) |
+| certificate | 239 / 239 / 239 | 150 / 150 / 150 |  |  |  |
+| proposed | 274 / 274 / 274 | 150 / 150 / 150 | 34 / 34 / 34 | 140 | 34 (89%), 35 (11%) |
+| proposal arrived | 354 / 378 / 2328 | 210 / 234 / 241 | 14 / 26 / 1978 | 5878 | 29 (98%), 96 (1%), 43 (1%) |
+| voted | 370 / 398 / 592 | 210 / 234 / 241 | 14 / 32 / 98 | 716 | 53 (18%), 27 (14%), 39 (8%) |
+| executed | 390 / 448 / 10548 | 210 / 234 / 241 | 16 / 51 / 1883 | 10831 | 29 (37%), 39 (27%), 27 (25%) |
+| sent the commit vote | 479 / 528 / 771 | 300 / 344 / 374 | 15 / 37 / 247 | 925 | 29 (48%), 27 (26%), 53 (9%) |
+| committed | 593 / 618 / 917 | 414 / 441 / 446 | 9 / 23 / 293 | 1672 | 29 (80%), 27 (10%), 59 (5%) |
+| had the results' signatures | 604 / 649 / 10569 | 414 / 441 / 446 | 7 / 41 / 9592 | 10919 | 29 |
+
+| cores | mean | half / 90% / most | host 29 | host 27 | host 39 | host 53 | host 59 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| the validator, computing | 1.12 | 1.12 / 1.31 / 1.40 | 0.86 | 0.94 | 1.08 | 0.99 | 1.00 |
+| the validator's links | 0.34 | 0.34 / 0.41 / 0.49 | 0.44 | 0.30 | 0.36 | 0.28 | 0.35 |
+| the bank's client | 0.10 | 0.09 / 0.14 / 0.22 | 0.14 | 0.16 | 0.22 | 0.13 | 0.14 |
+| other programs and the kernel | 1.11 | 1.14 / 1.30 / 1.39 | 0.28 | 0.38 | 1.26 | 0.54 | 0.83 |
+| stolen by other machines | 0.31 | 0.17 / 0.81 / 2.04 | 2.04 | 1.89 | 0.28 | 1.52 | 0.96 |
+| idle, waiting for the disk | 0.08 | 0.08 / 0.10 / 0.22 | 0.03 | 0.04 | 0.07 | 0.06 | 0.08 |
+| idle, waiting for peers | 0.93 | 0.93 / 1.41 / 1.89 | 0.19 | 0.27 | 0.69 | 0.45 | 0.63 |
+| the validator's threads that wait for a core | 3.15 | 3.10 / 4.85 / 7.27 | 6.95 | 7.27 | 4.53 | 5.64 | 4.06 |
+| share of the time that the disk is busy | 0.23 | 0.23 / 0.31 / 0.39 | 0.35 | 0.32 | 0.23 | 0.36 | 0.31 |
+| GB a second read and written | 0.32 | 0.34 / 0.35 / 0.37 | 0.12 | 0.16 | 0.37 | 0.25 | 0.26 |
+
+A third killed and hosts 16, 38 and 73 starved, on Zen 4:
+
+| mean ms | in all | to the seal | to the proposal | to the commit | to the results | to the receipt |
+|---|--:|--:|--:|--:|--:|--:|
+| typical | 5136 | 2444 | 1662 | 820 | 124 | 87 |
+| slowest 1% | 20098 | 15135 | 1763 | 2977 | 115 | 108 |
+
+| ms since the seal | half / 90% / last | the limit | its own delay: half / 90% / last | that last, at p99 | most often that last |
+|---|--:|--:|--:|--:|--:|
+| push arrived | 136 / 246 / 1103 | 64 / 118 / 142 | 54 / 156 / 1033 | 3144 | 16 (68%), 73 (10%), 29 (6%) |
+| checked | 149 / 273 / 1122 | 64 / 118 / 142 | 3 / 23 / 86 | 755 | 29 (6%), 16 (5%), 26 (5%) |
+| synced | 156 / 303 / 1235 | 64 / 118 / 142 | 7 / 29 / 141 | 442 | 16 (29%), 73 (26%), 30 (8%) |
+| sent the statement | 204 / 352 / 1283 | 64 / 118 / 142 | 41 / 80 / 107 | 1409 | 35 (9%), 37 (6%), 96 (5%) |
+| the leader had it | 285 / 449 / 1373 | 100 / 196 / 232 | 7 / 26 / 123 | 2011 | 78 (8%), 96 (7%), 30 (6%) |
+| certificate | 1258 / 1258 / 1258 | 232 / 232 / 232 |  |  |  |
+| proposed | 1471 / 1471 / 1471 | 232 / 232 / 232 | 89 / 89 / 89 | 1625 | 41 (62%), 37 (20%), 35 (18%) |
+| proposal arrived | 1544 / 1572 / 1662 | 296 / 317 / 324 | 9 / 24 / 101 | 945 | 29 (11%), 96 (6%), 51 (6%) |
+| voted | 1557 / 1588 / 1701 | 296 / 317 / 324 | 13 / 37 / 83 | 200 | 16 (26%), 73 (23%), 51 (14%) |
+| executed | 1628 / 1795 / 14073 | 296 / 317 / 324 | 48 / 198 / 12293 | 16356 | 16 |
+| sent the commit vote | 1886 / 1955 / 2038 | 444 / 492 / 492 | 52 / 110 / 223 | 771 | 16 (12%), 73 (10%), 51 (7%) |
+| committed | 2213 / 2259 / 2332 | 615 / 655 / 662 | 43 / 97 / 174 | 720 | 16 (9%), 26 (8%), 31 (8%) |
+| had the results' signatures | 2320 / 2422 / 14093 | 615 / 655 / 662 | 123 / 204 / 11833 | 15873 | 16 |
+
+| cores | mean | half / 90% / most | host 16 | host 73 | host 29 | host 51 | host 30 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| the validator, computing | 1.08 | 1.10 / 1.17 / 1.20 | 0.59 | 0.67 | 1.01 | 0.97 | 1.09 |
+| the validator's links | 0.33 | 0.32 / 0.38 / 0.40 | 0.28 | 0.27 | 0.29 | 0.29 | 0.40 |
+| the bank's client | 0.14 | 0.13 / 0.17 / 0.33 | 0.13 | 0.17 | 0.33 | 0.18 | 0.15 |
+| other programs and the kernel | 1.09 | 1.04 / 1.20 / 2.50 | 2.49 | 2.50 | 1.00 | 0.47 | 0.93 |
+| stolen by other machines | 0.33 | 0.26 / 0.70 / 1.56 | 0.16 | 0.20 | 0.21 | 1.56 | 0.74 |
+| idle, waiting for the disk | 0.06 | 0.06 / 0.07 / 0.13 | 0.03 | 0.02 | 0.05 | 0.06 | 0.06 |
+| idle, waiting for peers | 0.97 | 1.03 / 1.26 / 1.65 | 0.32 | 0.21 | 1.10 | 0.46 | 0.63 |
+| the validator's threads that wait for a core | 3.58 | 3.27 / 5.09 / 9.66 | 9.66 | 8.91 | 3.23 | 5.52 | 5.09 |
+| share of the time that the disk is busy | 0.18 | 0.18 / 0.23 / 0.31 | 0.10 | 0.12 | 0.16 | 0.31 | 0.23 |
+| GB a second read and written | 0.26 | 0.27 / 0.29 / 0.29 | 0.13 | 0.14 | 0.26 | 0.20 | 0.19 |
+
+## What stands in the way
+
+1. **A starved survivor cannot take in the bytes in time.** Its push comes 1,033 ms late, where the median host's comes 54 ms late, and the certificate waits for it. Host 16 had 4 to 57 MB received and not yet dealt with, and stopped reading authors' lanes in most seconds.
+   The wait that it measured was mostly under 0.4 s, so its window did not shrink. Every validator must receive, hash and sync all 75 MB a second. On that host the lanes and the log take 0.29 cores, and the tunnel 0.66 of the 1.95 that are left.
+   It also spends 0.15 on execution, chunks and cuts, and still answers clients and signs 23 bundles a second. Its threads wait for a core eleven times as long as they run. A machine without a tunnel would have a third more for the validator.
+2. **Without IFMA, 150,000 a second is nearly all that 4 shared vCPUs carry.** Their ceiling was 157,000, with 0.35 cores idle. With a third down, the window then lasts for just one trip of 1.8 s, while 0.7 cores are idle.
+3. **CPU fell by 8%, and not by 35%:** 1.46 cores against 1.59, in one run each. Signatures and pairings take 2.9 µs a transfer, the batch lanes 1.6, execution 1.0, the core and the log 0.8 each, and the control lanes 0.7.
+4. **Those who return catch up too slowly on full hosts.** On Zen 3 they fetched 17 MB a second, and their lag grew from 19 to 31 s.
+
+Our wrong guess: we expected the first table's latch to be the whole trouble. With it gone, the stop at the crash is 2 to 3 s in place of 5 to 7, and the next limit is the slow host's intake.
+Packets of 1,500 bytes and their loss were not run with this code.
