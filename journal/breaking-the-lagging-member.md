@@ -15,14 +15,15 @@ So these runs judge safety and recovery, and only large differences in time. Eac
 2. Under half may be slow, but receipts need f+1 executors beside f liars. `only-ping` alone hides this, because those liars still give clients receipts with their own shares.
 3. A copy checks each page on its way, and a hard link does not. The stop found the name listed. It now reads any listed chunk that nobody has read, and exits with 1. Reading each link at once would have cost a pass all the time.
 
-After the fixes, in debug builds, the amendment was in force at 35 s, the p99 was 3.1 s, and the stop exited with 1.
+After the fixes, the amendment was in force at 51 and 35 s, the p99 was 3.9 and 3.1 s, and the stop exited with 1.
 Since 312351c8 a light load puts nothing off at all, so the first two ran with a rate cap of 1 MB/s, at 1,500 and 2,200 a second. We have no failing run at those settings.
 
 ## What held
 
 - While a member lagged by up to 20 s: a third killed, its own power loss, everyone's, a full disk, a restart of a second member, and new keys. The new keys stopped receipts for 7.7 s. Most members slow, and three of seven slow with two killed, held too.
 - It caught up within 9 s after the load or the slow syncs had ended.
-- A probe took the newest receipt from one validator, and at once asked any other for that id, that position, a balance, settings or a book. None of over 10,000 answers was stale. A lagging member said "behind".
+- A probe took the newest receipt from one validator, and at once asked any other for that id, that position, a balance, settings or a book. In 12 runs without liars, none of its 9,500 questions got a stale answer. A lagging member said "behind".
+  In five later runs it flagged 36 answers, and their logs were deleted before we had read them. Two of those runs had validators that `lie-to-clients`, which the probe also asked. That is the likely cause, but it is not shown. The lab's own check passed in all five.
 - With a cut every second at 8,000 a second: four power losses, 600 damaged bytes, and full disks.
 - SIGTERM after 30 s of slow syncs, a wipe of every data folder, and a rebuild from linked archives: 450,000 transfers with four validators, and 1.5 million with one. The archiver was only one chunk behind.
 - Left running, a validator made a badly written chunk again, with links and without.
