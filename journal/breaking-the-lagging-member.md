@@ -32,7 +32,7 @@ Since 312351c8 a light load puts nothing off at all, so the first two ran with a
 
 ## Left open
 
-- **A stop can exit with 0 although the archive took a page of a copy wrongly.** That is new, and [the price of the sample](fewer-passes.md). After a wipe, peers must supply that page. The test of a careless archive still passes only because the sample covers its small chunk.
+- **A stop can exit with 0 although the archive took a page of a copy wrongly.** That is new, and [the price of the sample](fewer-passes.md). After a wipe, peers must supply that page. The test of a careless archive passed only because the sample covers its small chunk. **Mended since:** a new copy is read in full again, and a large chunk has a test.
 - A bad write now costs a restart (W17). Before, the chunk was just written again.
 - While a member puts execution off, a bank that can reach no other gets nothing. Since 312351c8, that takes a heavy load.
 - `ld.so tidewater node` no longer starts, unless `MIMALLOC_PURGE_DELAY` is set.

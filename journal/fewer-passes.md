@@ -33,7 +33,7 @@ One validator at 150,000 a second for 27 s, on a quiet EPYC with a virtio disk. 
 | clients' p99, ms | 136 / 75 / 70 | 103 / 66 / 68 | 89 / 98 / 72 |
 
 1. **The archiver's read is the only one of a new chunk.** Before the seal, a sample must do. Trimming waits for the archiver, and the checkpoint before an unread chunk stays, so a bad write is still mended without peers. It saves 500 bytes. The second hash has only moved to the archiver.
-2. **The archive's new copy is sampled.** A2 and the scrub read it in full. It saves 500 bytes, and the XXH3 sums that compared the reads. What it gives up: a single page that the archive takes wrongly is found later, and a stop does not find it.
+2. **The archive's new copy is sampled.** A2 and the scrub read it in full. It saves 500 bytes, and the XXH3 sums that compared the reads. What it gives up: a single page that the archive takes wrongly is found later, and a stop does not find it. **We took this back** after [a review](breaking-the-lagging-member.md): a clean stop tells the operator that he may wipe. So the figures here, and those from hosts, lack one read and one hash of each byte.
 3. **Signposts no longer decode each line** to learn its outcome. That was about 200 ns by the profile; we did not time it alone.
 4. **Trimming trusts the cutter's read of new state.** It saves 67 bytes.
 5. **A chunk without local room gets a hard link** in an archive on the same disk, and no copy. It saves 510 bytes of writing, and the read before the deletion is then the only one.
@@ -73,7 +73,7 @@ The limits are 5 s for chunks and 4 GiB for the archive. So in a long outage a s
 | XXH3 sums at the write, in place of the second hash. | 130 ns here | By the hosts' profile, two such passes cost about as much as one of BLAKE3. |
 | Smaller checkpoints. | under 55 bytes | That is 3% of the writes, and their bytes are part of the protocol. |
 
-So we are at three writes, or two with links, 1.2 reads and two hashes. Once the local room is full, copies take one more read and hash.
+So we are at three writes, or two with links, 2.2 reads and three hashes, now that step 2 is taken back. Once the local room is full, copies take one more read and hash.
 
 ## Wrong guesses
 

@@ -64,12 +64,13 @@ impl Copier {
         self.check_copy(&self.archive, id).map(|()| true).map_err(Failure::Unreadable)
     }
 
-    /// Stores a chunk that the archive has never had. Its local copy stays until the archive's has been
-    /// read in full (A2), so a sample will do for now. One that `is_leaving` may be given a second name instead.
+    /// Stores a chunk that the archive has never had, and reads that copy, on which a clean stop relies (A1).
+    /// One that `is_leaving` may be given a second name instead. A later step reads that in full.
     pub fn new_chunk(&self, id: FileId, is_leaving: bool) -> Result<(), Failure> {
         let path = self.history.shelf().path_of(id).filter(|_| is_leaving);
         if !path.is_some_and(|it| self.archive.link(id, &it)) {
             self.put(id)?;
+            return self.check_copy(&self.archive, id).map_err(Failure::Unreadable);
         }
         let pages = self.archive.pages(id, Caching::Bypassed);
         let sampled = pages.sample(self.store.options().sampled_bytes);

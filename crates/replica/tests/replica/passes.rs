@@ -123,7 +123,7 @@ fn w12_a_power_loss_does_not_let_an_unread_chunk_pass_for_a_read_one() {
 }
 
 #[test]
-fn a2_a_bad_page_that_the_sample_of_a_new_copy_misses_is_found_before_the_local_one_goes() {
+fn a2_a_page_that_goes_bad_in_the_archive_is_found_before_the_local_one_goes() {
     let history = heavy();
     let mut rig = Rig::archiving(&history, Arc::default());
     let id = FileId::chunk(&run_to_next_cut(&mut rig));
@@ -133,6 +133,25 @@ fn a2_a_bad_page_that_the_sample_of_a_new_copy_misses_is_found_before_the_local_
     (0..5).for_each(|_| rig.tend());
     assert!(!rig.reader().history().shelf().has(id));
     rig.archive().pages(id, Caching::Bypassed).check().unwrap();
+}
+
+#[test]
+fn a1_a_new_copy_with_a_bad_page_that_no_sample_reads_is_stored_again() {
+    let history = heavy();
+    let mut rig = keeping_its_chunks(&history);
+    rig.tend();
+    let id = FileId::chunk(&run_to_next_cut(&mut rig));
+    rig.objects().faults.lock().is_careless = true;
+    let (archiver, archive) = (rig.archiver.take().unwrap(), rig.archive());
+    let has_failed = (10..100).map(Duration::from_secs).find_map(|now| {
+        let step = archiver.step(now);
+        (!archive.list_chunks(0).unwrap().is_empty()).then_some(step.is_err())
+    });
+    assert_eq!(has_failed, Some(true));
+
+    rig.objects().faults.lock().is_careless = false;
+    (100..120).for_each(|second| _ = archiver.step(Duration::from_secs(second)));
+    archive.pages(id, Caching::Bypassed).check().unwrap();
 }
 
 /// A validator on a real disk, with its archive beside its data folder.
