@@ -756,3 +756,4 @@ One entry for each bug: how it showed, its cause, the fix, the test and the cost
 - [twins-1: the gateway rejected copies of debts that were paid](twins-1-rejections-of-paid-debts.md)
 - [twins-2: the twin of a payment of 5a038357 got ACSC](twins-2-an-old-payments-twin.md)
 - [elected-1: members elected a leader on an undone branch](elected-1-an-election-on-an-undone-branch.md)
+- [stepping-1: a slow member turns its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md)
