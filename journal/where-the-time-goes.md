@@ -176,6 +176,9 @@ We got two sets of 100 hosts, both slower than the first, so compare only within
 P1 to P7 held in each. In 5a038357's run with a third killed on Zen 4, other tenants took up to 2.6 cores from a survivor, against 1.5 in the new build's. So that pair flatters us. On Zen 3 it was the other way round: 0.9 against 1.7.
 Refusals under overload took 0.4 s at the median. Their p99 was 1.0 s on Zen 3 (3.2 s with b23c384e), and **7.8 s** on Zen 4.
 
+A longer run on Zen 4 had the two fixes of 086d6ee0, a third killed for 93 s, and no starvation of ours. Other tenants took over 1.5 cores from six survivors. It carried **102,000 a second,** between 85,000 and 117,000 in each ten seconds, at 4,118 / 17,607 ms, while the median host had 1.3 idle cores.
+The last push came 609 ms late and the last sync 292 ms, and the slowest executor was 23 s behind. 99 hosts' checks found nothing, and one did not finish in 200 s, so these figures come from the sampled receipts. Time cut it short of five minutes, and not the disk, of which it took 6.5 GB.
+
 Calm, on Zen 4:
 
 | mean ms | in all | to the seal | to the proposal | to the commit | to the results | to the receipt |
@@ -258,4 +261,4 @@ A third killed and hosts 16, 38 and 73 starved, on Zen 4:
 4. **Those who return catch up too slowly on full hosts.** On Zen 3 they fetched 17 MB a second, and their lag grew from 19 to 31 s.
 
 Our wrong guess: we expected the first table's latch to be the whole trouble. With it gone, the stop at the crash is 2 to 3 s in place of 5 to 7, and the next limit is the slow host's intake.
-Packets of 1,500 bytes and their loss were not run with this code.
+Time ran out before restarts in waves, a change of keys, withholders, and packets of 1,500 bytes with loss. None has run on hosts with this code.
