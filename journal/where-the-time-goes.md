@@ -179,6 +179,8 @@ Refusals under overload took 0.4 s at the median. Their p99 was 1.0 s on Zen 3 (
 A longer run on Zen 4 had the two fixes of 086d6ee0, a third killed for 93 s, and no starvation of ours. Other tenants took over 1.5 cores from six survivors. It carried **102,000 a second,** between 85,000 and 117,000 in each ten seconds, at 4,118 / 17,607 ms, while the median host had 1.3 idle cores.
 The last push came 609 ms late and the last sync 292 ms, and the slowest executor was 23 s behind. 99 hosts' checks found nothing, and one did not finish in 200 s, so these figures come from the sampled receipts. Time cut it short of five minutes, and not the disk, of which it took 6.5 GB.
 
+With the same build, a third that returned after 15 s left 135,000 a second, at 2,951 / 9,388 ms. The first table's collapse is gone: the last ten seconds carried 162,000.
+
 Calm, on Zen 4:
 
 | mean ms | in all | to the seal | to the proposal | to the commit | to the results | to the receipt |
@@ -258,7 +260,7 @@ A third killed and hosts 16, 38 and 73 starved, on Zen 4:
    It also spends 0.15 on execution, chunks and cuts, and still answers clients and signs 23 bundles a second. Its threads wait for a core eleven times as long as they run. A machine without a tunnel would have a third more for the validator.
 2. **Without IFMA, 150,000 a second is nearly all that 4 shared vCPUs carry.** Their ceiling was 157,000, with 0.35 cores idle. With a third down, the window then lasts for just one trip of 1.8 s, while 0.7 cores are idle.
 3. **CPU fell by 8%, and not by 35%:** 1.46 cores against 1.59, in one run each. Signatures and pairings take 2.9 µs a transfer, the batch lanes 1.6, execution 1.0, the core and the log 0.8 each, and the control lanes 0.7.
-4. **Those who return catch up too slowly on full hosts.** On Zen 3 they fetched 17 MB a second, and their lag grew from 19 to 31 s.
+4. **Those who return do not catch up under this load.** On Zen 3 they fetched 17 MB a second. On both kinds, the lag of the two that we looked at grew from 19 to about 31 s.
 
 Our wrong guess: we expected the first table's latch to be the whole trouble. With it gone, the stop at the crash is 2 to 3 s in place of 5 to 7, and the next limit is the slow host's intake.
 Time ran out before restarts in waves, a change of keys, withholders, and packets of 1,500 bytes with loss. None has run on hosts with this code.
