@@ -27,6 +27,7 @@ These twelve decisions mattered most. Each is listed again under its subject.
 
 - [The baseline, and later versions against it](baseline.md)
 - [Where the time goes, on 100 hosts](where-the-time-goes.md)
+- [Maintenance and withholders on 100 hosts](maintenance-on-hosts.md)
 - [What a hundred validators on real hosts taught us](real-hosts.md)
 - [The three trade-offs, on real hosts](three-trade-offs-on-hosts.md)
 - [Three visits to a hundred hosts](holding-the-target.md)
