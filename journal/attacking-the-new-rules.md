@@ -45,7 +45,7 @@ single condition, which elections already had. Its price is small, because [the 
 In one seed of `hosts-third-returns`, where 33 restarts bring timeouts, p99 was 3.09 s without the cure and 3.07 s with it.
 The losers were switches in a scratch build, and were not committed. Announcing what is on the branch took the p99 from 8.9 to 7.8 s with 31 validators, and changed nothing with 10.
 
-[The odds after these changes](../results/simulator/README.md#the-worst-attacks-on-leadership) are with the simulator's results.
+The odds after these changes (`git show 57083689:results/simulator/README.md`) are with the simulator's results.
 
 ## What held
 

@@ -74,7 +74,7 @@ crash, and up to 9.3 s while the 33 started again on the same machine. [We came 
 
 Above what it can carry, the machine still does less than it could: offered 64,000 a second, it acked
 about 21,000. With a third of the machine taken by other work, 24,000 was already too much
-([the runs](../results/one-machine/README.md)).
+(the runs (`git show 57083689:results/one-machine/README.md`)).
 
 ## Not built, for real hosts
 

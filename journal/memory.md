@@ -30,7 +30,7 @@ cut every transfer into pieces. Reading 100 logs back one after the other, each 
 transfer, would also have taken about as long as the run, so long logs are read six at a time.
 
 `flood` then took 8 minutes and 2 GB, and `glut`, when it was at last left to finish, 54 minutes and 12 GB.
-[The results](../results/memory) have the runs.
+The results (`git show 57083689:results/memory/README.md`) have the runs.
 
 Two things in its profile were not simulation. Packing took up to 15%, and now has a thread of its own. A fifth or more was the kernel
 clearing pages: a hundred snapshots are written and dropped together every ten seconds, and the allocator gave their memory back in between. The

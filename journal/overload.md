@@ -85,7 +85,7 @@ in the burst were still about three quarters of what came just after it. Three t
   until the burst was over. The limit on uncertified batches was in bytes of the rate cap, and grew as the pace
   slowed. It now follows what was certified (2e99086), and the same figure peaked at 85,000.
 
-[Two runs](../results/overload) then gave 82% and 99%. We cannot apportion that: the machine's speed varied, and
+Two runs (`git show 57083689:results/overload/README.md`) then gave 82% and 99%. We cannot apportion that: the machine's speed varied, and
 the signature check became faster meanwhile. The window still grows a little through a burst, and the
 kernel takes 19% of the CPU in it against 16% afterwards, probably for fresh pages as the caches fill.
 

@@ -51,6 +51,6 @@ holding a catch-up to 1.25 times the speed of the history that it replays. By ou
 been nine tenths full, and on real hosts a server's share would have gone only from 64 to 46 MB/s. Not built.
 
 **The relays cost as much as the validators.** With the reference network's delays, 100 validators at 4,000 a second
-answer in 1.4 s at p99. Under the liars' flood the same run [broke P6](../results/faults/failures/liars-100-relayed.json), with
+answer in 1.4 s at p99. Under the liars' flood the same run broke P6 (`git show 57083689:results/faults/failures/liars-100-relayed.json`), with
 38 s between receipts. Validators reported honest peers as silent, all at once, so we blame the relays, which buffer up to 16 MB for each of
 3,300 flooded streams. Without delays the same faults held at twice the rate, and the campaign at 100 runs that way.

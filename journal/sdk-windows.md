@@ -2,7 +2,7 @@
 
 ## The problem
 
-Beside equivocating leaders, [one run](../results/faults/failures/leaders-equivocate.json) left 7% of its transfers
+Beside equivocating leaders, one run (`git show 57083689:results/faults/failures/leaders-equivocate.json`) left 7% of its transfers
 unacked while the network was idle. The honest validators had refused 221 transfers and the clients had heard 30,357
 refusals, so those came from the twins. A twin starts from a copied disk, and the one whose log we read never became ready: it says
 "behind" for good.

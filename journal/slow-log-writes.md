@@ -2,7 +2,7 @@
 
 ## The question
 
-At 489cae7, [six runs with 100 processes](../results/faults/100-validators.md#earlier-campaigns) on one machine failed. In them the thread
+At 489cae7, six runs with 100 processes (`git show 57083689:results/faults/100-validators.md`) on one machine failed. In them the thread
 that writes the log used several times its usual CPU, and we suspected the machine. If slow writes alone can make the protocol collapse, the fault is ours.
 
 ## What we tried

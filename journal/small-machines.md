@@ -76,7 +76,7 @@ Without the leader's wait (L2) the p99 was 804 ms against 403, so that rule is n
 Under the light load that wait costs 4 ms. But without it p50 was 29.3 ms against 27.6 (77cd891: 24.4), since there were more blocks and a quarter more CPU than the old code needs for as many.
 We suspect the signature on each proposal.
 
-On a Xeon with IFMA, 25dc094 [was level with 77cd891](../results/one-machine) at 350,000 a second. Under the light load it was still 4 to 6 ms slower, mostly in the wait for a block.
+On a Xeon with IFMA, 25dc094 was level with 77cd891 (`git show 57083689:results/one-machine/README.md`) at 350,000 a second. Under the light load it was still 4 to 6 ms slower, mostly in the wait for a block.
 
 ## Fewer batches in a backlog: tried, and not kept
 

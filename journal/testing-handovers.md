@@ -151,4 +151,4 @@ So the first guess was wrong, and the second explains one seed. We kept neither 
 - About one seed in five gives a change up, because a fault that never ends makes it impossible. With four members, one that is down for good
   blocks the replacement of any other.
 
-The figures are in [results/handovers](../results/handovers/README.md).
+The figures are in `git show 57083689:results/handovers/README.md`.

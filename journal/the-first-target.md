@@ -63,7 +63,7 @@ The comparison below with Autobahn and Bullshark was made by an outside review, 
 ## On one machine
 
 The aim is to be no worse than 77cd891. These are three runs of each build in turn, on a Xeon with 32 vCPUs and AVX-512 IFMA. Every transfer was acked.
-Other work used a quarter of the CPUs or more during some of them, so single runs differ widely. [The commands and reports](../results/one-machine/README.md).
+Other work used a quarter of the CPUs or more during some of them, so single runs differ widely. The commands and reports (`git show 57083689:results/one-machine/README.md`).
 
 | run | 77cd891 | 25dc094 | |
 |---|---|---|---|
@@ -75,7 +75,7 @@ The light load is slower because the leader waits for a late commit before its n
 There [an earlier build](small-machines.md#four-validators) was worse than 77cd891 with 4 validators, and both missed the 25 ms. We have not repeated that.
 
 A hundred processes on one machine still run, but transfers [wait for seconds](bugs/register.md#open-a-hundred-processes-on-one-machine-have-no-cpu-to-spare).
-[Overload](../results/overload/README.md) has a page of its own. So has [memory under floods](../results/memory/README.md), with older code.
+Overload (`git show 57083689:results/overload/README.md`) has a page of its own. So has memory under floods (`git show 57083689:results/memory/README.md`), with older code.
 
 ## 300 validators
 

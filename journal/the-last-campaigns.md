@@ -15,7 +15,7 @@ Our wrong guess was that 2,300 seeds with no failure meant a sound campaign. Its
 |---|--:|---|
 | a4ad8b87 | 63,000 | 20 drawn and wide seeds; all of `third-returns-31` and `hot-spot-100`; 7 of 12 of `leaders-stretch-patience-100` |
 | 576df9c0, without those three parts | 66,790 | 9 wide and 12 coded seeds |
-| [52f5ae93](../results/simulator/52f5ae93.md) | 209,047 | 47, among them all of `overload-100`, which the first two had not reached |
+| 52f5ae93 (`git show 57083689:results/simulator/52f5ae93.md`) | 209,047 | 47, among them all of `overload-100`, which the first two had not reached |
 
 **A backlog filled the windows for live traffic.** D20 counted a returner's unexecuted history against each author. So it checked 72 of 1,200 live pushes, dropped many, and fetched them again: twice the bytes that it had missed.
 Counting from the committed height mended five seeds with gaps of 11 to 46 s, and took `third-returns-31` from 50 s to between 27 and 38. [The review](review-of-the-tails.md) found the rest, and a fault in that fix.

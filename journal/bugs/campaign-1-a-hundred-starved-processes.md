@@ -18,7 +18,7 @@ Open. `handovers-liars` and `replay` are marked as expected to fail in `scripts/
 **What has changed since.** The simulator imitates these runs. There `flood-within-cap` holds since [batches-5](batches-5-tiny-batches.md), and `rotate-keys` since
 [batches-7](batches-7-one-handover-after-another.md). `replay` [still fails](limits-16-overload.md). The likely cause for `read-history` was [ports-9](ports-9-liars-read-history.md), which is mended. For `handovers-liars`, see [below](#the-whole-campaign-at-2545af0).
 
-**At ba7a1b5** we [repeated the six](../../results/faults/100-validators.md#after-the-fixes-at-ba7a1b5), once each. Five held, and have lost their marks. `replay` acked 99.94%, where 99.9% is needed.
+**At ba7a1b5** we repeated the six (`git show 57083689:results/faults/100-validators.md`), once each. Five held, and have lost their marks. `replay` acked 99.94%, where 99.9% is needed.
 `handovers-liars` now ends, with every transfer acked, but one client waited 12.3 s. Its mark has that reason in place of the stuck key change.
 
 **What that does not show.** One run is no rate. And this machine was a Xeon with IFMA, from which the host took next to nothing. On an EPYC the five may still fail.
@@ -28,7 +28,7 @@ Only `rotate-keys` has a control: on this machine eaedd3b acked 81%. The control
 
 ## The whole campaign at 2545af0
 
-[41 of 45 runs held](../../results/faults/100-validators-2545af0.md) on the same kind of Xeon, four of these six among them. The host took at most 1.9 s of CPU in a run, so it is not to blame.
+41 of 45 runs held (`git show 57083689:results/faults/100-validators-2545af0.md`) on the same kind of Xeon, four of these six among them. The host took at most 1.9 s of CPU in a run, so it is not to blame.
 
 **`handovers-liars` broke P6,** with 10.2 s without a receipt. At ba7a1b5 it was 8.6 s, and two runs cannot show whether that is chance. Its mark now allows either verdict.
 The machine had next to no idle core from 7 s on, when all keys began to change, and acked about 3,000 of 8,000 a second. Each validator made about 260 new connections in the run, and checks of batches waited 0.7 s on average.
@@ -54,14 +54,14 @@ Now `replay` must still ack 99% and keep no client waiting for over 10 s, and `h
 ## Two causes found
 
 The failed rounds are [campaign-30](campaign-30-rounds-that-cannot-be-won.md). The reading of `replay` was right about the liars, but one is enough: [campaign-29](campaign-29-a-loss-found-too-late.md). Each file says what its fix leaves.
-[With both fixes](../../results/faults/100-validators-two-fixes.md), `handovers-liars` held three times of three, and `replay` twice of three. Both keep their marks, and that of `handovers-liars` now lets it hold too.
+With both fixes (`git show 57083689:results/faults/100-validators-two-fixes.md`), `handovers-liars` held three times of three, and `replay` twice of three. Both keep their marks, and that of `handovers-liars` now lets it hold too.
 
-**The median of 18 s in `handovers-crashes` is no regression.** It was [22 s at 25dc094](../../results/faults/100-validators.md#runs-that-held), long before epochs-66. That run has 200 processes, and restarts them all.
+**The median of 18 s in `handovers-crashes` is no regression.** It was 22 s at 25dc094 (`git show 57083689:results/faults/100-validators.md`), long before epochs-66. That run has 200 processes, and restarts them all.
 Its report at 525f7c8 shows next to no idle core from 10 to 53 s but for the outage, so the backlog cannot be worked off until the load ends. We did not repeat it.
 
 At 94aebc34, overload alone left 10.2 s without a receipt, in [one of three runs](../a-billion-on-one-machine.md). The generator was about a whole deadline late. We do not know the cause, and that run has no marked test of its own.
 
 ## `handovers-crashes` at 1741fb0c
 
-[Two runs](../../results/faults/100-validators-1741fb0c.md) kept a client waiting for 12.1 and 11.7 s, so that run has a mark too. In the first, no core was idle from the restart at 19 s on, and receipts only trickled until 28 s. We tried no fix.
+Two runs (`git show 57083689:results/faults/100-validators-1741fb0c.md`) kept a client waiting for 12.1 and 11.7 s, so that run has a mark too. In the first, no core was idle from the restart at 19 s on, and receipts only trickled until 28 s. We tried no fix.
 F16 also ended 2,588 transfers as busy in the first. Since it starts afresh after 5 s without a receipt, 34 were refused.

@@ -10,7 +10,7 @@ Our guess is that connections were dialled again while the old ones still held b
 
 **Fix.** A process now serves 8 validators, so it needs at most 6,400 sockets and has room for three times as many. A run of 100 has 13 relay processes in place of 7.
 
-**Since then** the run of 100 has held at ba7a1b5 and [at 2545af0](../../results/faults/100-validators-2545af0.md), where no relay ran out in any run. The process that plays the clients did, for [another reason](campaign-26-a-connection-for-every-seed.md).
+**Since then** the run of 100 has held at ba7a1b5 and at 2545af0 (`git show 57083689:results/faults/100-validators-2545af0.md`), where no relay ran out in any run. The process that plays the clients did, for [another reason](campaign-26-a-connection-for-every-seed.md).
 
 **Forced.** Four validators with a limit of 52 open files end in the same way. By reading there was a worse way too: if the last file went to a caller's socket, the relay could not dial the callee, and closed the call in silence. A run would blame the validators for that.
 

@@ -23,7 +23,7 @@ The test of the limit watched for one second, and now demands that the 17th conn
 **Second review.** The changed test compared the wait with the client's own constant, so a turn of no length, and with it no limit at all, would have passed. It now names the 2 s itself.
 That is a lower bound, which a slow machine cannot break. The limit is now one of rate: 16 new calls in 2 s, and seeds that stall keep their files for as long as their calls last.
 
-**With both changes,** at 525f7c8, [a third run held](../../results/faults/handovers-crashes-100-validators-525f7c8.json), on the idle machine. All was acked, receipts paused for 2.5 s at most, and one client waited 8.8 s.
+**With both changes,** at 525f7c8, a third run held (`git show 57083689:results/faults/handovers-crashes-100-validators-525f7c8.json`), on the idle machine. All was acked, receipts paused for 2.5 s at most, and one client waited 8.8 s.
 It was slow: the median transfer took 18 s, and the slowest 1% took 38 s. The host took 1.1 s of CPU away.
 
 **Third review.** That change is only stricter: the same 2 s, which no longer follow the client's constant. The test still takes the 16 from the client, so it shows that there is a limit under 100, and not which.

@@ -12,7 +12,7 @@ The first receipts have waited through the stall, so the usual latency doubles, 
 **Test.** In `f14_censors_do_not_run_out_the_deadlines_of_what_has_waited_through_an_outage`, 150 of 29,510 transfers were too late without the fix, and 4 with it.
 `f14_near_deadlines_cause_no_storm_in_a_network_that_is_slow_for_all` guards the other side.
 
-**The run again** [acked 99.32, 99.995 and 99.97%](../../results/faults/100-validators-two-fixes.md). Between those runs the old code acked 98.44 and 98.08%.
+**The run again** acked 99.32, 99.995 and 99.97% (`git show 57083689:results/faults/100-validators-two-fixes.md`). Between those runs the old code acked 98.44 and 98.08%.
 
 **What lost.** In a model of one client, with five kinds of outage and 900,300 transfers in all:
 
@@ -38,4 +38,4 @@ But the cost above is too low for short deadlines. With 3 to 8 s, slow honest va
 Repeats then rose by up to 70%, and the late transfers by up to 11% among 16 validators, while among 100 they fell by up to 43%. With 15 s the repeats rose by under 1%. A last call can also count as a setback, and then goes to several validators (F11).
 The Python and Java SDKs do not wait longer because receipts were slow. But they give a validator up to 8 s however near the deadline is, which [the API's page](../../sdk/README.md#failover-and-backpressure) now says.
 
-**Later runs.** With 16 validators on two vCPUs, [the overload's goodput](../../results/faults/16-validators-cbbf6b0.md#the-overload-before-and-after-the-last-fixes) was 80 to 113% of capacity before the fixes of campaign-29 and limits-53, and 55 to 97% with both, in three runs each. We do not know whether they are the cause.
+**Later runs.** With 16 validators on two vCPUs, the overload's goodput (`git show 57083689:results/faults/16-validators-cbbf6b0.md`) was 80 to 113% of capacity before the fixes of campaign-29 and limits-53, and 55 to 97% with both, in three runs each. We do not know whether they are the cause.

@@ -12,7 +12,7 @@ Peers that are only silent do not count: they may be slow, and need the window. 
 **Test.** `l4_the_rounds_that_a_latecomer_sits_out_are_not_waited_out_while_f_are_banned` took 3.4 s without the fix, and must take under 0.53 s.
 `l4_a_restart_deposes_nobody_while_the_banned_leave_a_quorum_without_it` guards the other side. 1,100 simulated seeds with handovers held.
 
-**The run again.** With 40 processes such a round took 0.3 s, where it had taken 1.5 to 2.6 s. With 100, [three runs held](../../results/faults/100-validators-two-fixes.md), with gaps of 5.2 to 6.4 s.
+**The run again.** With 40 processes such a round took 0.3 s, where it had taken 1.5 to 2.6 s. With 100, three runs held (`git show 57083689:results/faults/100-validators-two-fixes.md`), with gaps of 5.2 to 6.4 s.
 But so did one run of the old code, with 6.2 s, after two with 8.6 and 10.2 s. So the runs with 100 agree with the fix, and do not prove it. We did not trace their elections.
 
 **Cost.** With f liars banned, one restart now deposes the leader at once, and not after a timeout. Failed rounds come quicker, and so does the patient election.

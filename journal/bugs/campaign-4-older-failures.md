@@ -33,13 +33,13 @@ The last row is `starved-dead-leader-300` in `scripts/campaigns/simulator-campai
 
 **The 23% may be the machine's.** In that run the easy load already took 3 s and more before the overload began, while other work ran beside it. We made the same burst once at c98d9fbf, with the validators ahead of all other work on their two vCPUs.
 It acked about 7,000 a second during the overload, and left 30% unanswered. [The cause of that, and a rule against it](limits-16-overload.md#the-collapse-on-real-processes-mended-in-part), are with limits-16.
-A stricter trial of that rule answered every transfer, at the same rate. With the rule as it was kept, [one run at 2545af0](../../results/faults/failures/overload-on-two-vcpus-2545af0.json) kept 95% of its capacity, and was back to normal after 8 s.
+A stricter trial of that rule answered every transfer, at the same rate. With the rule as it was kept, one run at 2545af0 (`git show 57083689:results/faults/failures/overload-on-two-vcpus-2545af0.json`) kept 95% of its capacity, and was back to normal after 8 s.
 It missed one limit: 2.7% got no answer. The run's mark now excuses only that miss. A second reader found that stricter than before.
 
 ## A hundred validators on eight vCPUs
 
 `overload` was made with 100 validators for the first time at 2545af0. It gives them a quarter of the machine, so each had 0.08 of a core. The run without faults uses 0.21 for half the rate of its first step.
-[That step broke P6](../../results/faults/failures/overload-100-validators-2545af0.txt), at 16,000 a second: 15.1 s without a receipt. Of 240,406 transfers, 14,346 were acked, 98,543 refused, and the rest got no answer.
+That step broke P6 (`git show 57083689:results/faults/failures/overload-100-validators-2545af0.txt`), at 16,000 a second: 15.1 s without a receipt. Of 240,406 transfers, 14,346 were acked, 98,543 refused, and the rest got no answer.
 Certifying a batch took 10.6 s, and the deadline was 8 s. So the rule of limits-16 refuses, but not enough: a validator that has yet to see a quorum sign late has no reason to, and may by then have taken more than it can finish. That is by reading.
 
 We tried no further fix, and the run is marked. The campaign called it "DID NOT RUN", which hid the broken promise. It now keeps the run's output, and names the promise.
@@ -68,7 +68,7 @@ We made the burst of the run at 2545af0, without measuring capacity first, with 
 
 Every promise held in all nine. They are not the campaign's run, whose burst follows the capacity that it measures, so its mark stays. We tried nothing for a hundred validators on eight vCPUs.
 
-**Later runs.** With 16 validators on two vCPUs, [the overload's goodput](../../results/faults/16-validators-cbbf6b0.md#the-overload-before-and-after-the-last-fixes) was 80 to 113% of capacity before the fixes of campaign-29 and limits-53, and 55 to 97% with both, in three runs each. We do not know whether they are the cause.
+**Later runs.** With 16 validators on two vCPUs, the overload's goodput (`git show 57083689:results/faults/16-validators-cbbf6b0.md`) was 80 to 113% of capacity before the fixes of campaign-29 and limits-53, and 55 to 97% with both, in three runs each. We do not know whether they are the cause.
 
 ## Look-ups on starved cores
 

@@ -1,6 +1,6 @@
 # known-33: overload among 16 can halve the goodput
 
-**Still open, and mended in part.** [The fault campaign](../../results/faults/16-validators-52f5ae93.md) found it, on 8 shared vCPUs.
+**Still open, and mended in part.** The fault campaign (`git show 57083689:results/faults/16-validators-52f5ae93.md`) found it, on 8 shared vCPUs.
 
 **How it showed.** Goodput was 54% of the capacity, where the limit is 90%. 6,272 of 437,797 transfers got no answer, and waits were normal only after 16 s.
 

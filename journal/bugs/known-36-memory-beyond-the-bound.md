@@ -16,6 +16,6 @@ It must execute what a quorum orders, so it could only keep the bound by stoppin
 
 **The rise in the soak is open too,** and has no marked test. We sampled the mappings of 7c47763a each minute, for 46 minutes at 1,000 a second.
 The store's spare buffers grew by 13 MB once, after minute 10, and are bounded. The mean heap was 84 MB in minute 10, 91 in 25, 81 in 35 and 90 in 45, which shows no leak.
-But [an hour](../../results/old-history.md) rose by 12%, and half an hour at 2,000 a second by 15%, most of it at the handover, on cores that other tests overloaded. We took no profile of the heap: that needs a build without our allocator.
+But an hour (`git show 57083689:results/old-history.md`) rose by 12%, and half an hour at 2,000 a second by 15%, most of it at the handover, on cores that other tests overloaded. We took no profile of the heap: that needs a build without our allocator.
 
 **No bug:** the connector never deletes its orders. They take disk and no memory, and no promise bounds its database. It must keep a row for each reference anyhow, to pay that once for ever, and only its orders know the rejections from before version 6.

@@ -9,9 +9,9 @@ The README now gives one short line for each bug that is [still open](../../KNOW
 - **outages-15** (halt): The ledger is ahead of the clocks (outages-10), only a quorum runs, and one of them comes back after a reboot, on another machine, with its clock set anew or with an empty disk. It cannot tell how far the others' time has run on, so they restart themselves once to share its time. The first receipt can then take over 10 s. Test: `t7_nor_for_one_that_comes_back_without_its_note`.
 - **outages-11** (halt): A network that was down for over a day cannot tell that from a wrong date, which would stay on its receipts for good. So it waits until f+1 operators [confirm the date](../../docs/operations.md), or for a quarter of the outage. Test: `p6_receipts_resume_unattended_after_an_outage_of_two_days`.
 - **limits-16** (halt): Clients that are not held to a quota offer several times what the validators' cores can carry, and keep retrying. Validators then read them slowly, so a transfer can wait until its deadline without being called busy. Small machines now refuse most of what would expire, and [receipts paused for up to 7 s](limits-16-overload.md#the-collapse-on-real-processes-mended-in-part) when sixteen validators shared one vCPU. Up to a seventh of a hard overload still gets no answer, and one client can wait over 10 s. Those refusals also cost receipts in a short, mild overload. Test: `p6_receipts_go_on_while_clients_offer_several_times_what_the_cores_can_carry`.
-- **campaign-1** (halt): Validators that have about a third of a core each can fall far behind under a fault. With 100 of them on 32 vCPUs, at 8,000 transfers a second, [41 of 45 runs held](../../results/faults/100-validators-2545af0.md), once each. Liars that attacked every handover once stopped all receipts for 10.2 s. [After two fixes](../../results/faults/100-validators-two-fixes.md) that run held three times, but one client still waited up to 8.5 s, and such liars can have one slow leader after another deposed (campaign-31). With liars that replay, a restart of all and deadlines of 15 s, one run of three still left 0.7% of the transfers without a receipt, where we allow 0.1%. The run with crashes during handovers [held after a fix](campaign-26-a-connection-for-every-seed.md), but its median transfer took 18 s. On another kind of machine, [more runs failed before our fixes](campaign-1-a-hundred-starved-processes.md). Runs: `handovers-liars` and `replay`, with 100 validators.
+- **campaign-1** (halt): Validators that have about a third of a core each can fall far behind under a fault. With 100 of them on 32 vCPUs, at 8,000 transfers a second, 41 of 45 runs held (`git show 57083689:results/faults/100-validators-2545af0.md`), once each. Liars that attacked every handover once stopped all receipts for 10.2 s. After two fixes (`git show 57083689:results/faults/100-validators-two-fixes.md`) that run held three times, but one client still waited up to 8.5 s, and such liars can have one slow leader after another deposed (campaign-31). With liars that replay, a restart of all and deadlines of 15 s, one run of three still left 0.7% of the transfers without a receipt, where we allow 0.1%. The run with crashes during handovers [held after a fix](campaign-26-a-connection-for-every-seed.md), but its median transfer took 18 s. On another kind of machine, [more runs failed before our fixes](campaign-1-a-hundred-starved-processes.md). Runs: `handovers-liars` and `replay`, with 100 validators.
 - **campaign-5** (halt): After a long outage, clients look up tens of thousands of overdue transfers, on thousands of connections. A connection is paused for 2 s at most, so that flood can still take a third of a starved machine's CPU from payments. Four validators on a third of one core then [left another client without a receipt](campaign-5-lookups-after-an-outage.md) for 11 s, or 25 s without a token. On a whole core it waited 2.4 s at most. Test: `refused_calls_on_many_connections_get_no_more_than_the_share`.
-- **campaign-4** (halt): On machines that are too small, older runs failed too. 300 validators with a quarter of a core each gave no receipt for 49 s after a leader died. [In the simulator](campaign-4-older-failures.md#tried-again-at-c98d9fb) they now recover on hosts of one core. On half a core receipts pause for 7 s, and transfers wait 21 s at the median. Sixteen on two vCPUs still fail under overload: [in nine runs](../../results/faults/16-validators-cbbf6b0.md#the-overload-before-and-after-the-last-fixes) they kept 55 to 113% of their capacity, and most left over 1% of the transfers unanswered. Our last fixes may have made that worse. A hundred on 8 vCPUs, offered 16,000 transfers a second, gave no receipt for 15 s and acked 6%. Runs: `overload` with 16 validators on a machine of 8 vCPUs, or with 100 on one of 32, and `starved-dead-leader-300`, in the simulator.
+- **campaign-4** (halt): On machines that are too small, older runs failed too. 300 validators with a quarter of a core each gave no receipt for 49 s after a leader died. [In the simulator](campaign-4-older-failures.md#tried-again-at-c98d9fb) they now recover on hosts of one core. On half a core receipts pause for 7 s, and transfers wait 21 s at the median. Sixteen on two vCPUs still fail under overload: in nine runs (`git show 57083689:results/faults/16-validators-cbbf6b0.md`) they kept 55 to 113% of their capacity, and most left over 1% of the transfers unanswered. Our last fixes may have made that worse. A hundred on 8 vCPUs, offered 16,000 transfers a second, gave no receipt for 15 s and acked 6%. Runs: `overload` with 16 validators on a machine of 8 vCPUs, or with 100 on one of 32, and `starved-dead-leader-300`, in the simulator.
 - **limits-21** (halt): Three older runs on starved machines broke P6 for reasons that were never confirmed, with 17 to 38 s without a receipt. [Two held when we tried them again](limits-21-breaches-without-a-cause.md). The third has 33 liars among 100 validators, and was repeated only in the simulator. It holds on hosts of one core. On a third of a core transfers wait 25 s at the median, and if genesis has intervals for larger hosts, receipts stop for 18 s. Test: `p6_no_transfer_waits_long_while_a_third_lies_on_a_third_of_a_core`. Run: `starved-liars-100`, in the simulator.
 - **limits-22** (halt): Starved validators can take over 10 s to replace leaders that die. One older run took 10.5 s just after a freeze, and in another one transfer waited 16 s after an outage. Neither cause was confirmed. [In the simulator](limits-21-breaches-without-a-cause.md#small-cases) the steps of the first hold on a third of a core. On a sixth, which cannot carry the load even without a fault, receipts stop for up to 28 s, with or without the freeze. Test: `p6_leaders_that_die_after_a_freeze_are_replaced_in_time_on_a_sixth_of_a_core`.
 - **outages-2** (halt): A disk stays full, the validator is behind and gains nothing for 30 s, and no snapshot can make room. It then sends even the segments that a start replays to the archive. If that happens to all validators, and they restart before they have caught up and taken a snapshot, while the object store is down, they wait until it is back. Test: `w12_nor_does_a_start_need_the_archive_if_no_snapshot_could_make_room`.

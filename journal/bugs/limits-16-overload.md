@@ -116,7 +116,7 @@ Both collapse, and at the lower rate **the fixes have halved what is left**. We 
 So validators probably spend their cores on transfers that expire before they are ordered. They also write 8 to 9 bytes to disk for each byte that is acked.
 
 The first run of 2e2aa7a broke a promise, and we did not keep which. On a Xeon, twelve runs at 14,000 and 18,000 a second kept every promise. With one vCPU we made two runs each at 7,000, 9,000, 11,000 and 13,000 a second.
-Three broke P6, and nothing else: one at 11,000 with a gap of 10.03 s, and both at 13,000, with [16.1 s](../../results/faults/failures/overload-on-one-vcpu-2e2aa7a.json) and 17.6 s. In all eight, some client waited 13 to 22 s.
+Three broke P6, and nothing else: one at 11,000 with a gap of 10.03 s, and both at 13,000, with 16.1 s (`git show 57083689:results/faults/failures/overload-on-one-vcpu-2e2aa7a.json`) and 17.6 s. In all eight, some client waited 13 to 22 s.
 
 ## The collapse on real processes, mended in part
 

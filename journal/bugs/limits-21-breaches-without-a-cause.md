@@ -2,7 +2,7 @@
 
 The small case of limits-22 has held in all of its 100 seeds since [credit](../credit.md). Until then both were open. Each had [a small case](#small-cases) that fails in the simulator, on starved hosts. None of the old runs has failed again on real processes, but no fix has been shown to be the reason.
 
-**How it showed.** A review found three reports in [results/faults/failures](../../results/faults/README.md#runs-that-failed) that broke P6 and had no entry in the register (limits-21).
+**How it showed.** A review found three reports in `git show 57083689:results/faults/README.md` that broke P6 and had no entry in the register (limits-21).
 Two more breaches were closed on a likely cause, and one long gap was never looked into (limits-22).
 
 | what happened | tried again at 08092e8, on real processes |

@@ -14,4 +14,4 @@
 That did not bring back the collapse of limits-16. We ran that overload on one vCPU, at 9,000 a second and twice at 13,000, with a build that applied both the old rule and the new.
 They agreed on each of 344,914 transfers, of which they refused half. The longest gap was 3.7 s.
 
-**Later runs.** With 16 validators on two vCPUs, [the overload's goodput](../../results/faults/16-validators-cbbf6b0.md#the-overload-before-and-after-the-last-fixes) was 80 to 113% of capacity before the fixes of campaign-29 and limits-53, and 55 to 97% with both, in three runs each. We do not know whether they are the cause.
+**Later runs.** With 16 validators on two vCPUs, the overload's goodput (`git show 57083689:results/faults/16-validators-cbbf6b0.md`) was 80 to 113% of capacity before the fixes of campaign-29 and limits-53, and 55 to 97% with both, in three runs each. We do not know whether they are the cause.

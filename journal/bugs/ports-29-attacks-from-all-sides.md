@@ -1,6 +1,6 @@
 # ports-29, ports-30, ports-31: what all attackers at once can do
 
-Each limit had its own test, but nobody had measured a validator with all attackers at once. `scripts/campaigns/siege` now does, and [the results](../../results/memory/README.md#attacks-from-all-sides) are recorded.
+Each limit had its own test, but nobody had measured a validator with all attackers at once. `scripts/campaigns/siege` now does, and the results (`git show 57083689:results/memory/README.md`) are recorded.
 The bound held by a wide margin, with the old code too. But the honest client without a token waited 10.9 s, and 18 s in an earlier form of the run. That was [ports-16](ports-16-strangers-share.md).
 
 **Four more attacks** came later: the largest frames on every lane, a liar at its rate cap, a full admin port, and floods of handshakes at the API and the peer port. They found no bug.
@@ -24,8 +24,8 @@ In the last they shared the validators' cores, and twelve busy loops ran on the 
 |---|--:|--:|--:|--:|
 | without the largest frames, 10, 90 s | 98% | 98% | 19% | 1,711 of 8,317 |
 | the same, 30, 45 s | 98% | 98% | 26% | 1,942 of 9,731 |
-| [careful, 10, 90 s](../../results/memory/siege-careful-at-its-cap.json) | 112% | 96% | 54% | 1,985 of 8,317 |
-| [careful, 10, 60 s, with starved peers](../../results/memory/siege-careful-starved.json) | 106% | **1%** | 100% | 1,241 of 8,317 |
+| careful, 10, 90 s (`git show 57083689:results/memory/siege-careful-at-its-cap.json`) | 112% | 96% | 54% | 1,985 of 8,317 |
+| careful, 10, 60 s, with starved peers (`git show 57083689:results/memory/siege-careful-starved.json`) | 106% | **1%** | 100% | 1,241 of 8,317 |
 
 **Why less was committed.** The liar pushes at its cap whatever comes back, and never offers a batch again. Starved peers read too slowly, so its links dropped 2,774 and 1,458 pushes for them, and their checks waited for seconds.
 A batch that misses its quorum counts against the liar's quota until it expires, after 30 s. Within 15 s the target's quota for it was full, and the target then dropped most pushes unchecked, as D6 says.

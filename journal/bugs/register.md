@@ -6,12 +6,12 @@ The README's [known issues](../../KNOWN-ISSUES.md) are the full list of what is 
 | open bug | effect | seen with |
 |---|---|---|
 | [300 validators on starved hosts stopped](#open-300-validators-on-starved-hosts-stopped-giving-receipts) | No receipt for 37 and 49 s (P6). One cause is mended. Better hosts now recover in 2.6 s. Simulated hosts of half a core still break P6. | real hosts, the simulator |
-| [Sixteen processes on two vCPUs fail the overload run](#open-sixteen-processes-on-two-vcpus-fail-the-overload-run) | They keep [as little as 55% of their capacity](../../results/faults/16-validators-cbbf6b0.md#the-overload-before-and-after-the-last-fixes), and over 1% of the overload often gets no answer. | real processes |
-| [A hundred processes on one machine have no CPU to spare](#open-a-hundred-processes-on-one-machine-have-no-cpu-to-spare) | At 2545af0, [41 of 45 runs held](../../results/faults/100-validators-2545af0.md). `handovers-liars` and `overload` broke P6. | real processes |
+| [Sixteen processes on two vCPUs fail the overload run](#open-sixteen-processes-on-two-vcpus-fail-the-overload-run) | They keep as little as 55% of their capacity (`git show 57083689:results/faults/16-validators-cbbf6b0.md`), and over 1% of the overload often gets no answer. | real processes |
+| [A hundred processes on one machine have no CPU to spare](#open-a-hundred-processes-on-one-machine-have-no-cpu-to-spare) | At 2545af0, 41 of 45 runs held (`git show 57083689:results/faults/100-validators-2545af0.md`). `handovers-liars` and `overload` broke P6. | real processes |
 | [A hundred processes on one machine collapsed](#open-a-hundred-processes-collapsed-in-six-runs-of-a-campaign) | Transfers went unanswered, and P6 broke once. The cause is not known for certain. | real processes |
 | [The worst attacks on leadership](#open-the-worst-attacks-on-leadership-still-pass-their-limits-now-and-then) | Rarely, over 10 s without a receipt (P6), or a p99 over 3 s. | the simulator |
 | [A third of the validators returns](#open-with-100-validators-a-third-that-returns-misses-its-limit) | With 100 validators, p99 is up to 2.6 s while they catch up, and the limit is 2 s. | the simulator |
-| [Byzantine validators overload very small machines](#open-liars-within-the-caps-can-saturate-validators-that-have-a-third-of-a-core) | Under `replay`, a fifth of the transfers were not acked. Two later runs, on another kind of machine, acked 99.94% and 99.76%. [After two more fixes](../../results/faults/100-validators-two-fixes.md), one of three still acked only 99.3%. | real processes |
+| [Byzantine validators overload very small machines](#open-liars-within-the-caps-can-saturate-validators-that-have-a-third-of-a-core) | Under `replay`, a fifth of the transfers were not acked. Two later runs, on another kind of machine, acked 99.94% and 99.76%. After two more fixes (`git show 57083689:results/faults/100-validators-two-fixes.md`), one of three still acked only 99.3%. | real processes |
 | [Byzantine validators overload tight uplinks](#open-liars-can-overload-uplinks-that-have-little-room-to-spare) | With under 40% of an uplink to spare, p99 reaches 11 to 16 s. | the simulator |
 | [A node did not exit cleanly](#open-a-node-once-did-not-exit-cleanly-on-sigterm) | A wrong exit status, once. Never reproduced. | a test |
 
@@ -55,41 +55,41 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 
 ## Open: a hundred processes collapsed in six runs of a campaign
 
-- **Symptom:** receipts all but stopped part of the way through [six runs](../../results/faults/100-validators.md#earlier-campaigns), one of which broke P6. Five had held at 5dbe6bc.
+- **Symptom:** receipts all but stopped part of the way through six runs (`git show 57083689:results/faults/100-validators.md`), one of which broke P6. Five had held at 5dbe6bc.
 - **Found by:** `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000`, at 489cae7.
 - **Likely cause:** the virtual machine had become slow to provide fresh pages, in which the data is kept. In the failed runs the thread that writes the log took several times its usual CPU.
-  In the same hour [5dbe6bc acked only 40%](../../results/faults/failures/junk-parcels-5dbe6bc-slow-machine.json) under `junk-parcels`, where it had acked 98.7%.
+  In the same hour 5dbe6bc acked only 40% (`git show 57083689:results/faults/failures/junk-parcels-5dbe6bc-slow-machine.json`) under `junk-parcels`, where it had acked 98.7%.
   On another machine `all-lose-power` acked everything in three runs of each commit.
 - **Tried:** [slowing every sync](../slow-log-writes.md) by up to 600 ms, with 10 and 19 processes and with 100 simulated validators. The collapse did not come back.
 - **Not shown:** that the machine explains the other four. The election changed between the two commits, and `leaders-equivocate` had 36 failed rounds.
-- **Since then:** [at 25dc094](../../results/faults/100-validators.md), on another machine, all six acked at least 99.9% and kept P6. In two of them a client waited over 10 s.
+- **Since then:** at 25dc094 (`git show 57083689:results/faults/100-validators.md`), on another machine, all six acked at least 99.9% and kept P6. In two of them a client waited over 10 s.
 
 ## Open: sixteen processes on two vCPUs fail the overload run
 
-- **Symptom:** at 25dc094 [goodput was 80% of capacity](../../results/faults/failures/overload-on-two-vcpus-25dc094.json), where we ask for 90%. Over 1% of the transfers got no answer, and latency was not normal in time.
+- **Symptom:** at 25dc094 goodput was 80% of capacity (`git show 57083689:results/faults/failures/overload-on-two-vcpus-25dc094.json`), where we ask for 90%. Over 1% of the transfers got no answer, and latency was not normal in time.
   Two runs of 77cd891 on such machines missed the same three limits, with goodputs of 50% and 76%. Runs of f11a3f6 and 4a96b53 failed too. P1 to P7 held in all.
-  At bfe73e5, on another kind of machine, [goodput was 23%](../../results/faults/failures/overload-on-two-vcpus-bfe73e5.json). A harder overload [broke P6](limits-16-overload.md#on-real-processes), which is mended in part.
-  At 2545af0 [goodput was 95%](../../results/faults/failures/overload-on-two-vcpus-2545af0.json), and only the limit on unanswered transfers was missed.
-  The other 40 runs of [the campaign with 16 processes](../../results/faults/README.md) held, at 25dc094 and at 3eb698f.
+  At bfe73e5, on another kind of machine, goodput was 23% (`git show 57083689:results/faults/failures/overload-on-two-vcpus-bfe73e5.json`). A harder overload [broke P6](limits-16-overload.md#on-real-processes), which is mended in part.
+  At 2545af0 goodput was 95% (`git show 57083689:results/faults/failures/overload-on-two-vcpus-2545af0.json`), and only the limit on unanswered transfers was missed.
+  The other 40 runs of the campaign with 16 processes (`git show 57083689:results/faults/README.md`) held, at 25dc094 and at 3eb698f.
 - **Found by:** `scripts/campaigns/fault-campaign FOLDER 16 5000 overload` on 8 vCPUs.
 - **Cause:** the script gives the validators a quarter of the CPUs. The 0.125 cores that each used is all of two vCPUs, and they used that already at 5,000 a second.
-  So nothing is left to work off a backlog. The runs that [met the limits](../../results/overload/README.md) gave the validators six or more, and so did [one of 25dc094](../../results/faults/overload.json).
+  So nothing is left to work off a backlog. The runs that met the limits (`git show 57083689:results/overload/README.md`) gave the validators six or more, and so did one of 25dc094 (`git show 57083689:results/faults/overload.json`).
 
 ## Open: a hundred processes on one machine have no CPU to spare
 
-- **Symptom:** [at 25dc094](../../results/faults/100-validators.md), on an EPYC with 32 vCPUs and no IFMA, one client waited 12.6 s under `flood-within-cap` and 13.7 s under `leaders-equivocate`. The limit is 10 s.
+- **Symptom:** at 25dc094 (`git show 57083689:results/faults/100-validators.md`), on an EPYC with 32 vCPUs and no IFMA, one client waited 12.6 s under `flood-within-cap` and 13.7 s under `leaders-equivocate`. The limit is 10 s.
   Both runs hold with 77cd891 on the same machine (8.7 s and 5.1 s). Two newer runs fail badly: `rotate-keys` acked 58%, and `read-history` 19%. Both hold with 16 processes.
   P1 to P7 held in all. Without faults p50 is 2 s, where 77cd891 took 0.5 s.
 - **Cause:** without pooling there are 100 batches a second, and the run without faults uses 28 of the 32 vCPUs. 77cd891 used about 21. Any fault then builds a backlog.
   We have not traced `rotate-keys` and `read-history`, so they may have causes of their own.
 - **Found by:** `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000 flood-within-cap leaders-equivocate rotate-keys read-history`. [The journal](../small-machines.md) has earlier runs and what was tried.
-- **Since then:** [at ba7a1b5](../../results/faults/100-validators.md#after-the-fixes-at-ba7a1b5), on a Xeon with IFMA, all four held, in one run each. Under `handovers-liars` one client waited 12.3 s. We have not run on an EPYC again.
-  [At 2545af0](../../results/faults/100-validators-2545af0.md) those four held again, and `handovers-liars` broke P6 with 10.2 s.
+- **Since then:** at ba7a1b5 (`git show 57083689:results/faults/100-validators.md`), on a Xeon with IFMA, all four held, in one run each. Under `handovers-liars` one client waited 12.3 s. We have not run on an EPYC again.
+  At 2545af0 (`git show 57083689:results/faults/100-validators-2545af0.md`) those four held again, and `handovers-liars` broke P6 with 10.2 s.
 
 ## Open: the worst attacks on leadership still pass their limits now and then
 
 - **Symptom:** `leaders-stretch-patience` misses its p99 of 3 s in [9 of 400 seeds](../slow-hosts.md#a-test-that-this-upset) with 7 validators. On older code it missed in 1 of 60 with 31 (3.7 s at worst).
-  At d21ffb3 `leaders-strand-one` broke P6 in 1 of 3,000 seeds with 31 validators (12.2 s). At 25dc094 [none of 16,645 runs](../../results/simulator/README.md#the-worst-attacks-on-leadership)
+  At d21ffb3 `leaders-strand-one` broke P6 in 1 of 3,000 seeds with 31 validators (12.2 s). At 25dc094 none of 16,645 runs (`git show 57083689:results/simulator/README.md`)
   of three such attacks did, but the longest gap was 9.5 s. None gives a wrong answer.
 - **Cause:** mostly, a liar's own clients wait 1.5 s before they try another validator, and then meet the dragging leader. And liars win a third of all elections.
   [The journal](../attacking-the-new-rules.md) has what we tried.
@@ -104,14 +104,14 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 
 ## Open: liars within the caps can saturate validators that have a third of a core
 
-- **Symptom:** with 100 processes on an EPYC with 32 vCPUs, `replay` [acked 80% at 25dc094, and 78% at 77cd891](../../results/faults/100-validators.md#runs-that-failed). P1 to P7 held.
+- **Symptom:** with 100 processes on an EPYC with 32 vCPUs, `replay` acked 80% at 25dc094, and 78% at 77cd891 (`git show 57083689:results/faults/100-validators.md`). P1 to P7 held.
   On a Xeon, 5dbe6bc had acked 97.8% under `replay`, and 98.7% under `junk-parcels`.
 - **Cause:** the caps in genesis are sized for four cores, and do not shrink on smaller machines. Thirty-three liars who each send 2.5 tiny batches a second
   made five times as many as the honest validators did, and each costs everyone a millisecond. Their junk may fill two thirds of the honest caps, and the honest load is 2% of them.
-- **Found by:** at 5dbe6bc, `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000 replay junk-parcels` ([results](../../results/faults/100-validators.md#earlier-campaigns)).
+- **Found by:** at 5dbe6bc, `NETWORK= scripts/campaigns/fault-campaign FOLDER 100 8000 replay junk-parcels` (results (`git show 57083689:results/faults/100-validators.md`)).
 - **Tried:** [rationing batches and parcels](../rations.md). All three runs then held, but it harmed honest validators, and we removed it.
 - **Since then:** the rules for small machines [have changed](../small-machines.md), and `junk-parcels` holds. `replay` still failed, and two trial builds acked only 72% and 47%.
-  Its batches are small and within the caps, so no rule held them back. [At ba7a1b5](../../results/faults/100-validators.md#after-the-fixes-at-ba7a1b5) one run on a Xeon acked 99.94%, and so held. At 2545af0 one acked 99.76%, and failed.
+  Its batches are small and within the caps, so no rule held them back. At ba7a1b5 (`git show 57083689:results/faults/100-validators.md`) one run on a Xeon acked 99.94%, and so held. At 2545af0 one acked 99.76%, and failed.
 
 ## Open: liars can overload uplinks that have little room to spare
 
@@ -354,8 +354,8 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 ## Under overload, validators worked on transfers that could no longer be in time
 
 - **Symptom:** after a burst, receipts fell to a twentieth of capacity for seconds, with every core busy
-  ([8 times capacity](../../results/faults/failures/overload-8-times.json),
-  [about 3 times](../../results/faults/failures/overload-3-times.json)).
+  (8 times capacity (`git show 57083689:results/faults/failures/overload-8-times.json`),
+  about 3 times (`git show 57083689:results/faults/failures/overload-3-times.json`)).
 - **Cause:** the line at the door took half a second's arrivals, which under overload was seconds of
   work. Clients took that for silence and sent copies, and transfers had their signatures checked, or were
   even batched, when their deadlines had passed or were about to.
@@ -624,7 +624,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   earned nothing. Honest ones that had been slow once were never tried again. We have no trace of that run: the cause
   fits its counters, and gives the same ending in the SDK's model.
 - **Found by:** `scripts/campaigns/fault-campaign FOLDER 16 5000 leaders-equivocate` at 5d6d960
-  ([report](../../results/faults/failures/leaders-equivocate.json));
+  (report (`git show 57083689:results/faults/failures/leaders-equivocate.json`));
   `liars_that_are_ever_behind_do_not_keep_a_client_from_the_honest_that_once_were_slow` at feedd43.
 - **Fix:** no validator's word keeps a transfer from another (F4). [The journal](../sdk-windows.md) tells more.
 
@@ -669,7 +669,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** forwarders looked for their parcels in a batch only after its check, took them back as lost, and had a second's work done twice.
 - **Found by:** `scripts/campaigns/overload`, at 5dbe6bc.
 - **Fix:** [that and three lesser things](../overload.md#the-onset). `d17_our_own_backlog_of_checks_brings_no_parcel_back`.
-  [The runs since](../../results/overload/README.md) have little slack.
+  The runs since (`git show 57083689:results/overload/README.md`) have little slack.
 
 ## With a third down and one slow survivor, no election ever succeeded
 
