@@ -15,6 +15,9 @@ The second, which has a `TxId`, got `ACSC`. The test ended before it compared ba
 | Two validators' readings were mixed, as the client hedges after 2 s. | Each has its own list. |
 | The wallet was not searched, or the notice was missing. | The bank's own is always first. Nothing is signed without a notice. |
 | Threads shared a parser or a hash. | Parts are immutable, and the gateway has no static state but a cache of patterns. |
+| The transaction's `TxId` was hashed wrongly, by a digest that another test had left dirty. That alone would spare the first twin and pay the second. | Every hash takes a new `MessageDigest`, and the SDK's only shared caches hold connections and decoded keys. |
+| Another run of the test used the sample's fixed ports. | A run claims them first. And a copy of that network has the same old debit. |
+| A later commit mended it. | The gateway's only change before the next runs, 57f972c1, is in the comparison under a used key. |
 
 We ran only the twins 431 times on four crowded cores, while one or two validators were paused at random, and the whole test 31 times for each release on two cores. All held.
 Rust, and so the connector and `pay-file`, and Python read earlier debits by the same count. None of them looks for twins.
