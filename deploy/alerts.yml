@@ -171,7 +171,7 @@ groups:
         annotations:
           summary: "A receipt takes over two seconds on average."
           description: >-
-            Find the long stage in `tidewater_stage_seconds` (docs/monitoring.md).
+            Find the long stage in `tidewater_stage_seconds` (docs/spec/admin-port.md).
 
       - alert: TidewaterSlowLeader
         expr: |

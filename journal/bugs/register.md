@@ -800,7 +800,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Symptom:** the validator showed only as unreachable, and there was no evidence, though the guide promised it.
 - **Cause:** each new connection replaced the last, so the two processes took the links from each other without end.
 - **Found by:** the same review.
-- **Fix:** [the first process keeps its links](../../docs/monitoring.md#two-processes-with-one-key), and its peers raise an alert.
+- **Fix:** [the first process keeps its links](../../docs/spec/admin-port.md#two-processes-with-one-key), and its peers raise an alert.
   `a_second_process_with_a_peers_key_is_refused_and_reported_until_the_first_has_gone`.
 
 ## The test command failed on a fresh machine

@@ -173,7 +173,8 @@ fn every_alert_watches_real_series_and_a_lost_peer_raises_one() {
 fn the_guide_names_only_metrics_that_there_are_and_each_alert_says_what_to_do() {
     let testnet = Testnet::running(2);
     make_traffic(&testnet);
-    let (page, guide) = (testnet.admin(0, "/metrics").1, read("docs/monitoring.md"));
+    let page = testnet.admin(0, "/metrics").1;
+    let guide = ["docs/monitoring.md", "docs/spec/admin-port.md"].map(read).concat();
     let served = &metrics_in(&page) | &BTreeSet::from(RARE_METRICS);
     let documented = metrics_in(&guide);
     assert_eq!(&documented - &served, BTreeSet::new());

@@ -3,7 +3,7 @@
 //! A quorum approves an [`Amendment`], or one member its own [`KeyChange`]. Either is then
 //! *pending* until the validators that it affects have declared themselves [`Ready`]. The block in
 //! which that happens is the last of its epoch. [`Governance`] is the state of all this. The
-//! rules are numbered G1 to G14 in `docs/governance.md`.
+//! rules are numbered G1 to G18 in `docs/spec/amendments.md`.
 
 mod agreement;
 mod amendment;
