@@ -1,6 +1,6 @@
 # A corridor between three firms
 
-**The problem.** A tester who played a remittance firm could make a cross-border payment only with all three keys in one process. The connector took one leg, and could not sign another's order.
+**The problem.** In a trial as a remittance firm, a cross-border payment needed all three keys in one process. The connector took one leg, and could not sign another's order.
 There was no quote, payee check or reason for a refusal. Customers' numbers were on the ledger, one remittance was refunded twice, and the bank that had to decide on a hold was never told of it.
 
 ## The design
@@ -20,7 +20,7 @@ The firms that are asked keep no state at all: they check, ask their bank, sign 
 
 | option | why not |
 |---|---|
-| A refusal that leaves the key free, so that a new quote can use it | The tester had asked for that. But a bank would give its customer the money back, while the order of a call that was killed could still land. |
+| A refusal that leaves the key free, so that a new quote can use it | That trial had called for it. But a bank would give its customer the money back, while the order of a call that was killed could still land. |
 | The provider signs last, as the guide advises for files | It would then hold a whole order, and its silence would mean "not known" until the deadline. Now the payer has that option for 30 s, and the provider sees the deadline. |
 | A table of proposals, to ask each bank only once | A restore would lose it, so banks must bear repeats anyway. |
 | The caller gives the salt | It needs no secret. But a program that draws it inside its retry loop would get 409 for a payment that was made. |
@@ -31,7 +31,7 @@ The firms that are asked keep no state at all: they check, ask their bank, sign 
 | Notices of holds among the movements | A program that takes all but debits for credits would book them. They are a list of their own in the page. |
 | A second implementation in Java | The gateway asks its bank's connector for the signatures. |
 
-## What a second tester found
+## What a second trial found
 
 | fault | cause and fix |
 |---|---|

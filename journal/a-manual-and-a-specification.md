@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trial by a new user, and a review of the design, found the same faults in the documents of 5a038357. Two thirds of the README were bug ids, and it had no install step and no sample of a payment.
+A trial as a new user, and a review of the design, found the same faults in the documents of 5a038357. Two thirds of the README were bug ids, and it had no install step and no sample of a payment.
 `docs/` had grown to 375 kB in 27 pages, in which tasks and numbered rules alternated. No page said who issues money, how it gets in or out, or what a bank without a validator does.
 Recovery from a loss was spread over two pages, as paragraphs of exceptions.
 

@@ -1,9 +1,9 @@
-# Where a newcomer stumbled in the documents
+# Where a first reading of the documents stumbled
 
 ## The problem
 
-A reader in the role of a bank's engineer found the guide and the ceremony clear, and most of the rest not. "Byzantine", "finality" and
-"idempotent" appeared nowhere, so a search for them found nothing. Somebody who had never seen Tidewater then read every page, and changed what follows.
+A trial from a bank's point of view found the guide and the ceremony clear, and most of the rest not. "Byzantine", "finality" and
+"idempotent" appeared nowhere, so a search for them found nothing. We then read every page as a newcomer would, and changed what follows.
 
 | where I stumbled | what I did |
 |---|---|
@@ -30,9 +30,9 @@ used other words than the code would be harder to follow into the source.
 [Ordering](../docs/spec/ordering.md), [dissemination](../docs/spec/dissemination.md) and [failover](../sdk/README.md#failover-and-backpressure) are exact, but dense. I needed the
 architecture's picture before I could read them. A bank does not need them to pay or to run a validator.
 
-## A second newcomer
+## A second reading
 
-A second reader went through every page, and then typed the guide's commands and the operator's procedures into a network of four validators, with some mistakes on purpose.
+We went through every page again, and then typed the guide's commands and the operator's procedures into a network of four validators, with some mistakes on purpose.
 Every command that the pages give did what they say. The trouble was in what no test runs: the prose, the tables, and what happens after a mistake.
 
 | where I stumbled | what I did |

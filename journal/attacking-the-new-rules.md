@@ -1,6 +1,6 @@
-# A first reader, and an attack on the new rules
+# A first reading, and an attack on the new rules
 
-Somebody who had written none of Tidewater first read three specifications without the code. They then tried to break
+An independent review first read three specifications without the code. It then tried to break
 [the new ordering rules](one-timeout-rule.md), and execution before the commit.
 
 ## From the pages alone

@@ -1,6 +1,6 @@
 # Trying to break books
 
-[Books](books.md) replaced every client's own guard against paying twice. Somebody who wrote none of it then read the code, and attacked real processes for an hour.
+[Books](books.md) replaced every client's own guard against paying twice. An independent review then read the code, and attacked real processes for an hour.
 The aim was a reference that is paid twice, a false final answer, or a credit that the connector's feed misses.
 
 **The ledger's rule held: no wallet paid a key twice. The programs around it had eleven faults.** Four were regressions from 5a038357, and one came from the fix of another.
@@ -99,7 +99,7 @@ We read the changed tests of the command, the connector, the Rust client and Pyt
 
 ## The second attack
 
-Another tester, who had written none of the code, began with what the first had not tried, and then attacked each fix.
+A second independent review began with what the first had not tried, and then attacked each fix.
 
 **No wallet paid a key twice. Four more ways led to a false final "no", and all four are mended.** The hour after the last fix is not complete: storms ran for about 40 minutes on builds that had every fix.
 

@@ -1,6 +1,6 @@
 # Trying to break the corridor
 
-Somebody who had written none of [the corridor](a-corridor.md) followed its manual, listed its promises, and ran it under faults. All runs had four validators on three shared cores, so they say nothing of speed.
+An independent test of [the corridor](a-corridor.md) followed its manual, listed its promises, and ran it under faults. All runs had four validators on three shared cores, so they say nothing of speed.
 The guide and its TypeScript client worked as written.
 
 ## What ran

@@ -1,6 +1,6 @@
 # Trying to break the lagging member, and the fewer passes
 
-A reviewer who wrote none of it ran [the executor that lags](../docs/spec/dissemination.md#a-slow-member) and [the fewer passes](fewer-passes.md) on real processes: 1 to 7 validators on four cores of a crowded machine, with data in memory.
+An independent review ran [the executor that lags](../docs/spec/dissemination.md#a-slow-member) and [the fewer passes](fewer-passes.md) on real processes: 1 to 7 validators on four cores of a crowded machine, with data in memory.
 So these runs judge safety and recovery, and only large differences in time. Each ran once. "Before" is b23c384e.
 
 ## Found

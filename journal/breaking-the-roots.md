@@ -1,6 +1,6 @@
 # Trying to break the fixes for time, lone members, recoveries and old versions
 
-A tester who wrote none of that code ran release programs of 3f272b7f and 703fd3b6 as separate processes, on three cores of a busy machine. The first runs on clocks and lone members used b6f9e6b4.
+An independent test ran release programs of 3f272b7f and 703fd3b6 as separate processes, on three cores of a busy machine. The first runs on clocks and lone members used b6f9e6b4.
 A preloaded library set each process's system clock. The old programs were the real releases.
 
 ## Finds

@@ -30,4 +30,4 @@ When liars sign false results, the fallback is often needed, and the two stages 
 
 A liar can count the commit votes first, and give its client a true receipt before any honest validator has committed the block. The block is final all the same.
 The simulator's read-back had assumed that some honest validator commits before any receipt exists, and failed at seed 20 with four validators.
-It now waits, for at most 10 s, until one has executed the last acked position. An engineer who had not written that change checked it.
+It now waits, for at most 10 s, until one has executed the last acked position. An independent review checked that change.

@@ -1,6 +1,6 @@
 # Finding the checks that no test would miss
 
-**The problem.** An outside reviewer planted six bugs, and two that break safety passed every test,
+**The problem.** An outside review planted six bugs, and two that break safety passed every test,
 the model check and 2,000 seeds. Our own planted bugs were all caught, but we had chosen them.
 
 **What was tried.** cargo-mutants, with only the owning crate's quick tests. The whole suite for each

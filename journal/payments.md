@@ -7,7 +7,7 @@ dollars when the second failed. A stolen key was stolen for good, and a mistyped
 could verify each line of a statement, but not that none was missing.
 
 A review found one more problem. The minimum first credit was meant to make accounts cost money, but a new account could
-pass it on to the next. The reviewer opened 3.4 million accounts in 150 s and got every cent back.
+pass it on to the next. A trial opened 3.4 million accounts in 150 s and got every cent back.
 
 The plain transfer is still the main job. It was to keep its bytes, and cost at most 3% more CPU.
 

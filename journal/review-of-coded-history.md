@@ -1,6 +1,6 @@
 # Review of coded history
 
-Someone who had not written it read all of its code, and tried to lose a chunk. With at most f faulty members, no way was found.
+An independent review read all of its code, and tried to lose a chunk. With at most f faulty members, no way was found.
 
 One invariant carries most of the weight: an honest member always has its copy or its own pieces. A member that is outside a step's quorum has deleted nothing. So the single spare piece of some
 committee sizes is less tight than it looks: it counts f+1 honest members, and there are 2f+1.

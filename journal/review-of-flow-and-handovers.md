@@ -1,6 +1,6 @@
 # Review of the doubles, the checksums and the changed fault tests
 
-A reader who wrote none of this checked dbb4da46 to fe489bb2. No test of the project was run. All but the model below is from reading.
+An independent review checked dbb4da46 to fe489bb2. No test of the project was run. All but the model below is from reading.
 [The tests of books](breaking-books.md) were judged apart.
 
 ## Multiplying with doubles (217ec3f8)

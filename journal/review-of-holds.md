@@ -1,6 +1,6 @@
 # A review of holds, policies, outside signers and proofs
 
-The reviewer wrote none of this code. It revises [the ledger's design](holds.md) and [that of the clients](holds-for-users.md).
+This review was independent. It revises [the ledger's design](holds.md) and [that of the clients](holds-for-users.md).
 No way was found to make or destroy money. The faults were where two features meet.
 
 ## Findings

@@ -1,6 +1,6 @@
 # A review of the checks that became weaker
 
-The reviewer wrote none of those changes. One restored check found a bug at once: [seeds-3](bugs/seeds-3-whole-after-the-first-spoiled-file.md).
+This review was independent. One restored check found a bug at once: [seeds-3](bugs/seeds-3-whole-after-the-first-spoiled-file.md).
 
 ## Made strict again
 
@@ -37,7 +37,7 @@ It is now also sampled whenever a liar's batch goes to its check. The limit is t
 
 ## A later review
 
-Somebody who had written none of these changes found five to be too loose. We made the edits that the reviewer gave.
+An independent review of these changes found five to be too loose. We made the edits that the review gave.
 
 | check | what could pass | now |
 |---|---|---|

@@ -64,7 +64,7 @@ We read that as no change. The whole script, with its search for capacity, was n
 
 ## What a review found
 
-All of our stories had liars in them. A reviewer tried honest networks in the same model, and the windows lost to the old code:
+All of our stories had liars in them. A review tried honest networks in the same model, and the windows lost to the old code:
 
 | | before | first windows | mended |
 |---|--:|--:|--:|

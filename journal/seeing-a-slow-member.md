@@ -2,7 +2,7 @@
 
 ## The problem
 
-In a trial by a user, one signer was frozen for 90% of the time. Every console said "5 / 5 healthy", and no alert fired.
+In a trial, one signer was frozen for 90% of the time. Every console said "5 / 5 healthy", and no alert fired.
 The console judged a peer by the newest block that it had voted for or seen certified. A validator with a frozen signer still sees certificates, and names them in its pongs.
 
 ## The options

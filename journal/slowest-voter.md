@@ -50,7 +50,7 @@ The longer step alone changed little. Each of these was found by tracing the nex
 - The others passed their certificates to the candidate, and deposed it for not proposing them, although it had no QC yet.
 - The winner's first commits were late, and it got no overtime: spare voters were counted only at each ping, and the dead still counted. Overtime is now also kept out of the election itself.
 
-Before that last fix we relaxed the test to allow the second failed round. A reviewer refused, rightly, and the cause took minutes to find.
+Before that last fix we relaxed the test to allow the second failed round. A review refused that, rightly, and the cause took minutes to find.
 The review also showed that votes did not wake the machine, and that a leader could have us cast more votes than peers keep.
 
 ## What is left

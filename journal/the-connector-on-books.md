@@ -8,15 +8,15 @@
 Every order claims its key in one group wallet's book, which replaces group keys, markers, links and the 45 s wait. A connector with one wallet takes that one, and its database remembers the choice.
 We did not let a connector with several pick the first: two copies with different lists would pick differently, and pay a key twice. It refuses to start instead, also if its database names one ([books-10](bugs/books-10-two-group-wallets.md)).
 
-A tester then found two faults, books-2 and books-1.
+A test then found two faults, books-2 and books-1.
 
 - **A cancellation claimed only in the group wallet's book,** so `send` from the paying wallet still paid the key. It now names that wallet, and claims as its payment would.
 - **A key that another wallet had just paid outside the group was paid again, and the repeat then got 409,** since the older payment ranked first. What the group has paid now stays the answer.
-  The cause was that the other wallets' books get no claim, and were searched in copies up to 10 s old. We first meant only to document that, until the tester showed that 5a038357 answered 409, thanks to its feed. Each call now reads those books anew, and waiting calls share one reading.
+  The cause was that the other wallets' books get no claim, and were searched in copies up to 10 s old. We first meant only to document that, until the test showed that 5a038357 answered 409, thanks to its feed. Each call now reads those books anew, and waiting calls share one reading.
 
 ## Rejections, and an accepted loss
 
-We first kept nothing about payments in SQL. A tester showed what that lost (books-6): one copy told a rejection, the members accepted a loss, and its twin on the same database paid the key. Only the first copy's folder knew, and an idle copy made no note.
+We first kept nothing about payments in SQL. A test showed what that lost (books-6): one copy told a rejection, the members accepted a loss, and its twin on the same database paid the key. Only the first copy's folder knew, and an idle copy made no note.
 Each final no is now in the database before it is told, and every copy hands those to its outbox each second. A payment waits for that only at the start and in a new epoch. To ask the database for every payment would have put SQL back on their path.
 
 ## Carrying a database over

@@ -12,7 +12,7 @@
 **What we nearly got wrong.** A repeat of a rejected transaction plans it again, to find the reason's text. With a silent provider, that would have turned `RJCT` into `PDNG`.
 And a refund of the connector takes a return's number without a return's memo, so the gateway passed over it and did not count it.
 
-**What a tester found.** We had let a firm's silence count as a failure of the network, after 64 of which the gateway gives up. So 300 transactions for a bank that was down stopped 700 for another, and paid ones came back `PDNG`.
+**What a test found.** We had let a firm's silence count as a failure of the network, after 64 of which the gateway gives up. So 300 transactions for a bank that was down stopped 700 for another, and paid ones came back `PDNG`.
 Silence now ends only that transaction, and only a firm that has hung is left alone. The test is `aFirmThatIsDownOrHangsHoldsUpNoOtherPayment`.
 
 One payment took 3.9 s with the start of Java, and 3,000 took 13.8 s, once each. Four validators, three connectors and their banks shared the same four cores, on a crowded machine.

@@ -67,6 +67,6 @@ Two seeds with four validators failed the check that each member serves its own 
 | 827 of `--wide` | The member gave receipts within about a second. But transfers with very short deadlines expired there, so its clients shunned it and tried the liar first. The check counted those tries against their home. | The check was wrong. It now counts a try against the validator that got it. A validator that refuses is not shunned, so it is judged as before. At 74a6555 the same run then passes, and the next still fails. |
 | 84 of `--wide odd-limits,clock-offsets,tail` | A lying leader showed that member no proposals, so it was behind and said so. | The check is right: [ordering-22](bugs/ordering-22-a-leader-keeps-members-behind.md). |
 
-A second person checked the change for seed 827, and found it too loose. A member that stays silent is shunned for 5 s at a time, so it could get fewer than the 8 transfers that the check asks for, and was then not judged.
+An independent review checked the change for seed 827, and found it too loose. A member that stays silent is shunned for 5 s at a time, so it could get fewer than the 8 transfers that the check asks for, and was then not judged.
 Now it is judged if it got 8, or if its own clients sent 8 anywhere. Only transfers that it got count against it, which is right.
 The test is `a_member_that_is_shunned_for_its_silence_is_useless_unless_it_serves_what_it_gets`. Seed 827 was not run again at 74a6555.

@@ -1,6 +1,6 @@
 # again-1: another wallet's `from` posted an old wallet's credits from before its watch
 
-**Found by** a tester who tried to break the fix of reads-5.
+**Found by** an attempt to break the fix of reads-5.
 
 **How it showed.** After the upgrade from b1e7e849, a new wallet was watched with `from`. The webhook then got credits of Bob's that were already in his opening balance.
 

@@ -45,7 +45,7 @@ asks again only after a second. A replay of this short log needs less. That cost
 Our first answer was to make up to four runs, and to require a join in one. That is repeating a test until it passes, and it is gone. The test makes one run, in which the peers
 serve the wiped validator no batches until it has joined (`Embargo`). It still catches up on blocks meanwhile, and is still the shipped program. Its peers are the same library inside the lab.
 
-**Checked** by someone who had not written the change. The lab's fix is sound, and each of its five unit tests fails when its rule is taken out.
+**An independent review.** The lab's fix is sound, and each of its five unit tests fails when its rule is taken out.
 Accepting every late receipt was too lenient, since it would hide a validator that swallows its clients' answers. So the test again requires every receipt in time,
 unless the run shows starvation: a second whose median wait was over 2 s, or a generator that was that late. Nobody else has checked this last form.
 

@@ -1,6 +1,6 @@
 # cashier-3: the gateway paid `Michał` again as `Michal`
 
-**Found by** a tester of the gateway.
+**Found by** a test of the gateway.
 
 **How it showed.** A paid transaction came again with its names in ASCII. It got `AM05`, and without its UETR it was paid again.
 

@@ -1,6 +1,6 @@
 # cashier-4: a SQLite backup was opened under the old write-ahead log
 
-**Found by** a tester of the connector.
+**Found by** a test of the connector.
 
 **How it showed.** After a kill, a sound backup was copied over `connector.db`. Of 62 repeated keys, up to 60 were paid again, and the feed lacked over 1,100 credits.
 

@@ -1,6 +1,6 @@
 # credits-1: `from` was ignored for wallets that an older build had watched
 
-**Found** by a tester who tried to break the fixes of the feed.
+**Found by** an attempt to break the fixes of the feed.
 
 **How it showed.** After the upgrade, `/v1/watched` with `from` answered 200, and filed nothing earlier.
 

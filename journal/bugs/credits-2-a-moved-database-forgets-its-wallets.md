@@ -1,6 +1,6 @@
 # credits-2: a database that had moved, and was then lost, watched nothing
 
-**Found** by a tester who tried to break the fixes of the feed.
+**Found by** an attempt to break the fixes of the feed.
 
 **How it showed.** A database was moved to another path, and later made anew there. The intact list of wallets was ignored, and no credit was filed.
 

@@ -1,6 +1,6 @@
 # credits-4: a backup from before the upgrade stopped a running connector
 
-**Found** by a tester who tried to break the fixes of the feed.
+**Found by** an attempt to break the fixes of the feed.
 
 **How it showed.** After `pg_restore` of such a backup, the feed failed for a missing column until the connector was restarted.
 

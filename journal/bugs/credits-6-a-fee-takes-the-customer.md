@@ -1,6 +1,6 @@
 # credits-6: a fee's credit got the payee's customer
 
-**Found** by a tester who tried to break the fixes of the feed.
+**Found by** an attempt to break the fixes of the feed.
 
 **How it showed.** Bob was paid for customer 007, and paid Carol a fee in the same payment. Only Carol's credit named the customer.
 

@@ -1,6 +1,6 @@
 # doors-1: an issuer's reset let one payment be made twice
 
-**Found by** a tester who tried to break the fix of [ledgerrun-1](ledgerrun-1-a-removed-policy-pays-twice.md).
+**Found by** an attempt to break the fix of [ledgerrun-1](ledgerrun-1-a-removed-policy-pays-twice.md).
 
 **How it showed.** Two sets of an issuer's keys signed one payment. The first was applied, and the members reset the issuer to one of those keys. The second was applied too.
 

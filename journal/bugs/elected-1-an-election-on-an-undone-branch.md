@@ -18,7 +18,7 @@ From version 6 the loss ends its epoch within seconds, so the member would have 
 
 ## The members then stood still
 
-A reader who had not written the fix checked it. It holds: `roll_call` is set at every start in that epoch, and only a commit on their own branch can be a witness.
+An independent review checked the fix. It holds: `roll_call` is set at every start in that epoch, and only a commit on their own branch can be a witness.
 But the tests never paid afterwards. With one more payment, both hung until we stopped them after 8 minutes, also the one without restarts. The three true members had taken the undone certificates, which outranked theirs, and could neither extend nor fetch that branch.
 
 **Fix.** After its first pledge, a member that has accepted a loss drops every message that may show an undone certificate (S11). A true block that outranks its last commit is dated after it, and an undone one before.

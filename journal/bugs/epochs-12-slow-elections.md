@@ -35,7 +35,7 @@ three wins then take 9.2 s at worst, and with 500 and 250 ms they would take 10.
 **Cost.** A real network of 100 needs 0.8 cores for each validator to have intervals that suit it. One of over 250 gets shorter intervals than suit four cores, and so spends more CPU.
 At the limits, liars still need one win fewer than at the defaults for 100, which is a part of ordering-6.
 
-**Review,** by somebody who did not write the change. The two tests that moved to accepted intervals were no longer as strict, and hid [epochs-37](epochs-37-kept-intervals-were-not-counted.md). Their old cases are back, on test networks.
+**An independent review.** The two tests that moved to accepted intervals were no longer as strict, and hid [epochs-37](epochs-37-kept-intervals-were-not-counted.md). Their old cases are back, on test networks.
 The one with 320 members fails without its rule. `p6_holds_against_a_few_wins_in_a_large_committee` keeps its attack and its limit, and finds the longest intervals by asking the judge, so it follows any later change of them.
 The simulator's `amend-rules` draws the same random numbers, and is cut short only where the judge would refuse it. The lab's still changes the parameters, and is checked as before.
 By reading, no guide, charter or fault file sets an interval that is refused. `localnet` and the lab do not hold genesis to the limits, so their networks on starved machines are as exposed as before.

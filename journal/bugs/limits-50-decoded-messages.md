@@ -1,6 +1,6 @@
 # limits-50: peers' messages took more memory than the plan counted
 
-**How it showed.** A reviewer worked out from the sizes of types that a list of empty blocks decodes to 2.4 times its bytes. We then counted the allocations for each list that a peer can send, filled with its smallest items and rounded up as the allocator does.
+**How it showed.** A review worked out from the sizes of types that a list of empty blocks decodes to 2.4 times its bytes. We then counted the allocations for each list that a peer can send, filled with its smallest items and rounded up as the allocator does.
 
 | list | memory for each byte, before | now |
 |---|--:|--:|

@@ -1,6 +1,6 @@
 # once-1, once-3: a horizon hid more than old references
 
-**Found** by a tester who tried to break the fixes of `pay-file` and the connector.
+**Found by** an attempt to break the fixes of `pay-file` and the connector.
 
 **How it showed.** With `--horizon`, a connector missed its wallets' markers and named another group key, so a new key was paid twice. After the upgrade, `pay-file --horizon` paid `123`, although its own outbox had paid `000123`. The fix of known-10 had brought both in.
 

@@ -19,7 +19,7 @@ If B had paid a key, and the caller repeated it with `from` A at a copy that had
 
 **Fix.** Before a copy pays, *links* lead from each of its wallets to all the others: one wallet names all in markers, and all name that one. Every survey follows them, with the member's pass that the feed needs anyway.
 A survey that lacks a link is older than every payment after it, so the claims cover those, and no new wait is needed. With `--apart`, only the given group key's links count, so wallets can still part.
-At first `--group-key` alone did that. A tester saw that the manual asks for it after a change of keys, which then dropped the links (repay-2).
+At first `--group-key` alone did that. A test showed that the manual asks for it after a change of keys, which then dropped the links (repay-2).
 
 | also weighed | why not |
 |---|---|

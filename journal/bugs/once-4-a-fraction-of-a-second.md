@@ -1,6 +1,6 @@
 # once-4: a time stamp with a fraction was paid again after a spreadsheet had saved it
 
-**Found** by a tester who tried to break the fixes of `pay-file` and the connector.
+**Found by** an attempt to break the fixes of `pay-file` and the connector.
 
 **How it showed.** Gnumeric saves `2027-01-15 10:30:15.123456` as `2027/01/15 10:30:15.123`. The row was paid again. The fix of connect-1 had brought this in.
 

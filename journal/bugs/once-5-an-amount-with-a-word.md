@@ -1,6 +1,6 @@
 # once-5: `1,250.00 usd` paid 1.00
 
-**Found** by a tester who tried to break the fixes of `pay-file` and the connector.
+**Found by** an attempt to break the fixes of `pay-file` and the connector.
 
 **How it showed.** In a typed file without quotes, `1,250.00 usd` paid 1.00 with a memo, and `12,50 zł` would have paid 12.00.
 

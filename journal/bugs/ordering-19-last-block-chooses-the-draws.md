@@ -32,7 +32,7 @@ Builds from before and after this change cannot elect a leader together after a 
 | a threshold signature for each epoch | It needs a shared key that is made anew for each committee, and the second cause stays. |
 | let the draws run on from epoch to epoch | Slightly better than the day, but the handover would have to carry the draw, in every SDK and every saved receipt. |
 
-**Review,** by somebody who did not write the fix. We found no way to a wrong answer: no S rule reads a draw, and no other statement leaves out the epoch.
+**An independent review.** We found no way to a wrong answer: no S rule reads a draw, and no other statement leaves out the epoch.
 
 - A ticket of another epoch is good only in its owner's candidate, whose signature names the epoch. A founder cannot go back to its old key (G6).
 - Every committee is built from genesis and one certified handover, so no clock, midnight or snapshot can make validators differ. `l5_a_validator_that_skips_epochs_draws_the_same_lots` shows that, with seats that move.

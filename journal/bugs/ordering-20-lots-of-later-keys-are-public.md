@@ -23,7 +23,7 @@ Still open. It is the price of [ordering-19](ordering-19-last-block-chooses-the-
 
 ## A second attempt
 
-A reviewer tried to let later keys draw in secret again, and modelled each rule for 33 liars among 100. These are the odds that liars win five draws in a row, which passes 10 s.
+A review tried to let later keys draw in secret again, and modelled each rule for 33 liars among 100. These are the odds that liars win five draws in a row, which passes 10 s.
 *Fixed* liars keep the members that they have. *Choosing* liars take over the likeliest winners, six for each draw.
 
 | rule for a later key | fixed liars | choosing liars |

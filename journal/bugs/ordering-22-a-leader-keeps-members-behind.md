@@ -26,7 +26,7 @@ A validator keeps up to 16 unchecked blocks of its feeder. Each liar that it pic
 **Not chosen.** To take transfers while behind would slow every client that can go elsewhere. To let f complaints depose a leader would let the liars depose any.
 
 **Review.** The fix stays as it is. A fed block gets nobody blamed: its digest covers every signature in it, it is taken only when that digest is wanted, and a block that is not wanted is dropped in silence.
-The reviewer measured feeds in the simulator, one seed a row, with switches that were not kept: one turned feeds off, and one made every validator feed f others at all times, as liars can.
+The review measured feeds in the simulator, one seed a row, with switches that were not kept: one turned feeds off, and one made every validator feed f others at all times, as liars can.
 
 | validators, transfers a second, uplink; the wait of the slowest 1% | no feeds | feeds | all feed f | all that each then feeds |
 |---|---|---|---|---|

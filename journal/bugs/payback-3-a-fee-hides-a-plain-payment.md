@@ -1,6 +1,6 @@
 # payback-3: a fee hid the plain payment after it
 
-**Found by** a tester of the fix of [repay-9](repay-9-a-rejection-hides-a-plain-payment.md).
+**Found by** a test of the fix of [repay-9](repay-9-a-rejection-hides-a-plain-payment.md).
 
 **How it showed.** A key was rejected. Without an outbox, a fee and then the payment were sent under it. The connector and `pay-file` still said `rejected`.
 

@@ -1,6 +1,6 @@
 # payback-5: `verify --received` passed an undone proof until it knew a later handover
 
-**Found by** a tester of the fix of [twice-4](twice-4-a-proof-that-a-loss-has-undone.md).
+**Found by** a test of the fix of [twice-4](twice-4-a-proof-that-a-loss-has-undone.md).
 
 **How it showed.** After an accepted loss, it exited with 0 on a machine that had not fetched the next handover, or before there was one.
 

@@ -1,6 +1,6 @@
 # payers-1: a plain transfer still paid twice after a policy's removal
 
-**Found by** a tester who tried to break the fix of [ledgerrun-1](ledgerrun-1-a-removed-policy-pays-twice.md).
+**Found by** an attempt to break the fix of [ledgerrun-1](ledgerrun-1-a-removed-policy-pays-twice.md).
 
 **How it showed.** The wallet's first key was one of its policy's, and signed the second order as a plain transfer. Both were paid, in version 6 too.
 

@@ -1,6 +1,6 @@
 # payers-2, reads-2: version 6 of 922273b3 differs from today's (left so)
 
-**Found by** two testers who tried to break later fixes.
+**Found by** two attempts to break later fixes.
 
 **How it showed.** A network that 922273b3 had founded in version 6 held [ledgerrun-1](ledgerrun-1-a-removed-policy-pays-twice.md)'s second payment. Later validators abort when they replay that block, and the audit exits with 7.
 The validators of 922273b3 also refuse the bound passes that later clients send in version 6.

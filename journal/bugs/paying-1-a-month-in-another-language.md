@@ -22,7 +22,7 @@ That left `2027-01` as `Kohi-2027`, `Kohi-4711` as `Kohi-11`, `1-2` as `Kohi-2` 
 **Fix.** A spreadsheet changes neither payee nor amount. Where both agree, a wider rule holds, which needs no list of months: a format only adds or drops parts of a date.
 So two references are in doubt if the numbers of one are among the other's, without centuries. Of two labels, the words of one must be among the other's too, and they must not be of one series.
 
-A tester found that this refused `Manager Salary Mar 2027` after February's, and `ACME-BILL-7-2` after `ACME-BILL-7` (repay-6). Now a shared word abbreviates no other, and a date with two words has a day.
+A test found that this refused `Manager Salary Mar 2027` after February's, and `ACME-BILL-7-2` after `ACME-BILL-7` (repay-6). Now a shared word abbreviates no other, and a date with two words has a day.
 We first asked that beside a plain date too, so `2027-01-15` was paid again as `Fri-15-Jan-2027` (second-1). It now holds only between two labels.
 We also asked for a space, so `Fri-15-Jan` was paid again as `Friday-15-January`. Now only one appended digit sets such labels apart.
 Beside a number up to 31, months of which one abbreviates the other, as `VII` and `VIII`, still need the code.

@@ -1,6 +1,6 @@
 # reads-1: `audit --validator` took an absent `--handovers` file again
 
-**Found by** a tester who tried to break the fixes of what readers are told.
+**Found by** an attempt to break the fixes of what readers are told.
 
 **How it showed.** With a mistyped name, it called a history sound that had been put back.
 

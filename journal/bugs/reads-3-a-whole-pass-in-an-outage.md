@@ -1,6 +1,6 @@
 # reads-3: in an outage, a new client sent its whole pass to a former member
 
-**Found by** a tester who tried to break the fixes of what readers are told.
+**Found by** an attempt to break the fixes of what readers are told.
 
 **How it showed.** The network had been raised to version 6. A client that started from genesis reached only a removed member's address, and that replayed its pass.
 

@@ -1,6 +1,6 @@
 # reads-4: `at:ADDRESS` was ignored if one other wallet was paid
 
-**Found by** a tester who tried to break the fixes of what readers are told.
+**Found by** an attempt to break the fixes of what readers are told.
 
 **How it showed.** A payment to Carol alone, whose memo named Bob's customer, had that customer in her feed.
 

@@ -1,6 +1,6 @@
 # reads-5: an upgrade posted credits from before a wallet was watched
 
-**Found by** a tester who tried to break the fixes of what readers are told.
+**Found by** an attempt to break the fixes of what readers are told.
 
 **How it showed.** With no fault at all, a webhook got four credits that were already in the wallet's opening balance.
 

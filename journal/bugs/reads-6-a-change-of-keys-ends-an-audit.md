@@ -1,6 +1,6 @@
 # reads-6: a change of keys ended a running audit
 
-**Found by** a tester who tried to break the fixes of what readers are told.
+**Found by** an attempt to break the fixes of what readers are told.
 
 **How it showed.** The audit of a private validator exited with 1 and "behind" after that member had changed its keys.
 

@@ -1,6 +1,6 @@
 # recheck-1: `pay-file` paid `2027-02` again as `Mon-01-Feb-2027`
 
-**Found by** a tester who read the fix of second-1.
+**Found by** reading the fix of second-1.
 
 **How it showed.** Both files had the same payee and amount, and both were paid. So it went with `Fri-15-Jan-2027` and `1/15`.
 

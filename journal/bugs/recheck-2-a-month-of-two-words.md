@@ -1,6 +1,6 @@
 # recheck-2: `pay-file` paid a month of two words again
 
-**Found by** a tester who read the fix of second-1.
+**Found by** reading the fix of second-1.
 
 **How it showed.** `Hui-tanguru 2027`, which is February in Māori, was paid again as `Hui-27` and as `Hui-tanguru-27`.
 

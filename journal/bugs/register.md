@@ -1,7 +1,7 @@
 # The register of bugs
 
-This page records the bugs that tests, reviews and users have found, with their causes and how to reproduce them. Those that were open when it was last revised come first.
-The README's [known issues](../../KNOWN-ISSUES.md) are the full list of what is open. Targets of speed that we miss are in [performance](../../docs/performance.md).
+This page records the bugs that tests and reviews have found, with their causes and how to reproduce them. It is no longer revised, and the entries that it calls open come first.
+[The known issues](../../KNOWN-ISSUES.md) are the full list of what is open. Targets of speed that we miss are in [performance](../../docs/performance.md).
 
 | open bug | effect | seen with |
 |---|---|---|
@@ -15,7 +15,7 @@ The README's [known issues](../../KNOWN-ISSUES.md) are the full list of what is 
 | [Byzantine validators overload tight uplinks](#open-liars-can-overload-uplinks-that-have-little-room-to-spare) | With under 40% of an uplink to spare, p99 reaches 11 to 16 s. | the simulator |
 | [A node did not exit cleanly](#open-a-node-once-did-not-exit-cleanly-on-sigterm) | A wrong exit status, once. Never reproduced. | a test |
 
-An outside review of eaedd3b found more than a hundred bugs, among them a fork, double payments and lost history. Each has [an entry in the journal](../README.md), as new bugs should.
+An outside review of eaedd3b found more than a hundred bugs, among them a fork, double payments and lost history. Each has [a note of its own](README.md), as new bugs should.
 This page has the earlier ones. The closed ones follow the open ones, roughly in the order in which they were found. These were the most serious:
 
 | closed bug | what it put at risk |

@@ -1,6 +1,6 @@
 # repay-4: one failed signer stopped all of a connector's wallets
 
-**Found by** a tester of the links of [once-2](once-2-one-wallet-and-two.md).
+**Found by** a test of the links of [once-2](once-2-one-wallet-and-two.md).
 
 **How it showed.** One wallet's outside signer failed before the connector's first payment. Payments from the other wallets got 503 until it was back.
 Nor does a connector start while a signer fails, since each key signs a pass then.

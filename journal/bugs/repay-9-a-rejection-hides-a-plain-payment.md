@@ -1,6 +1,6 @@
 # repay-9: a rejection hid a payment that no outbox had made
 
-**Found by** a tester of the fix of [seams-2](seams-2-a-rejection-hides-a-payment.md).
+**Found by** a test of the fix of [seams-2](seams-2-a-rejection-hides-a-payment.md).
 
 **How it showed.** One wallet paid a key without an outbox, and another's outbox was rejected under it. A connector with both called the key `rejected`.
 

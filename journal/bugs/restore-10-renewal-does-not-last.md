@@ -18,7 +18,7 @@ A proof that rests on a committee's signatures must be fetched again once that c
 No saved file can avoid that. A verifier that knows the next handover cannot tell signatures from before it from those that stolen retired keys made after it. Only that handover's root tells, and the path to it does not exist yet when the file is saved.
 
 Whoever had the file before the handover does know, by their own records, and `verify` takes that as `--received`. We gave `receipt verify` the same option, and took it out again.
-A tester saw that it passes a receipt which an accepted loss has undone, and a handover does not say whether it follows a loss. `verify --received` had the same fault ([twice-4](twice-4-a-proof-that-a-loss-has-undone.md)).
+A test showed that it passes a receipt which an accepted loss has undone, and a handover does not say whether it follows a loss. `verify --received` had the same fault ([twice-4](twice-4-a-proof-that-a-loss-has-undone.md)).
 
 For version 1 we weighed a second handover at once after the upgrade. Its root would void every saved receipt of version 1 at the upgrade itself, which promises to leave them as they are. Step 6 brings that handover when the members choose.
 

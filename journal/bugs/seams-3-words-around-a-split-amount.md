@@ -12,7 +12,7 @@ Otherwise a number with two decimals counts too, unless a word of over three let
 **Test.** `an_amount_that_a_comma_may_have_split_is_refused`.
 
 **Cost.** A whole amount before the memo `INV 104.12` needs its decimals. `Rent January,2027,about 950` still pays 2,027.00: nothing sets it apart from a sound row with a memo.
-That is what is left of repay-5, in which a tester got round the first fix with evenly spaced rows. To refuse every whole amount before a memo with a digit would close it, and refuse sound files of b1e7e849.
+That is what is left of repay-5, in which a test got round the first fix with evenly spaced rows. To refuse every whole amount before a memo with a digit would close it, and refuse sound files of b1e7e849.
 `also_if_the_row_has_the_shape_of_a_sound_one` is marked.
 
 ## Closed

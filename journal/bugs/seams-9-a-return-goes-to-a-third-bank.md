@@ -9,7 +9,7 @@ A UETR that a hold of 500.00 had paid with 400.00 got `AM05` for those 400.00 (s
 
 **Fix.** A return is made only if the first leg is the first signer's, the last is the bank's only credit, and the money comes directly or through an exchange. Another program's UETR gets `AM05` only for a payment that shows another amount for certain. All else is `PDNG`.
 
-Our first fix took any two chained legs for an exchange. A tester then had a bank return a payment to itself (repay-7).
+Our first fix took any two chained legs for an exchange. A test then had a bank return a payment to itself (repay-7).
 
 **Tests.** `ShapesTest`.
 

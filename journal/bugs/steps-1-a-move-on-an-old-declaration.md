@@ -1,6 +1,6 @@
 # steps-1: a move took effect on an old declaration
 
-**Found** by a tester who tried to break the fixes of turns and declarations.
+**Found by** an attempt to break the fixes of turns and declarations.
 
 **How it showed.** A member's new machine declared itself ready, and was killed while the change waited for `key_change_interval_ms`. Another operator was told "safe", and stopped. The handover then seated the dead machine, and two of four voted.
 

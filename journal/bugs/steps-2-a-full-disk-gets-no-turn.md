@@ -1,6 +1,6 @@
 # steps-2: a validator whose disk had long been full got no turn
 
-**Found** by a tester who tried to break the fixes of turns, in one run.
+**Found by** an attempt to break the fixes of turns, in one run.
 
 **How it showed.** After six minutes with a full disk, `/safe-to-stop` said that no votes came from three healthy members. The fix of operator-1 had brought this in.
 

@@ -1,6 +1,6 @@
 # twice-1: a migrated database that was lost skipped the credits from before the upgrade
 
-**Found** by a tester who tried to break the later fixes of the feed and of `pay-file`.
+**Found by** an attempt to break the later fixes of the feed and of `pay-file`.
 
 **How it showed.** A reader's `after` gave two credits, and only the second from the database that was made anew.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A marker is a rejection, so it was filed as told, and its reference stayed used up in that database. Nor did a running connector look at its markers again.
 
-**Fix.** A marker never counts as told. A connector that misses a [link](once-2-one-wallet-and-two.md) makes its missing markers before it pays. We first only counted the links, and a tester saw that another copy could make up the count (repay-1).
+**Fix.** A marker never counts as told. A connector that misses a [link](once-2-one-wallet-and-two.md) makes its missing markers before it pays. We first only counted the links, and a test showed that another copy could make up the count (repay-1).
 
 **Test.** `markers_that_a_loss_has_undone_are_made_again`.
 

@@ -1,6 +1,6 @@
 # twice-2, tellers-1, tellers-10: the feed named a customer on the wrong credit
 
-**Found** by a tester who tried to break the later fixes of the feed and of `pay-file`. A later test of the connector from outside found two more such shapes of legs.
+**Found by** an attempt to break the later fixes of the feed and of `pay-file`. A later test of the connector from outside found two more such shapes of legs.
 
 **How it showed.** A wallet passed 100 on as 40, 30 and 30, and its own credit named the customer. A payee's fee in another currency took the customer too.
 

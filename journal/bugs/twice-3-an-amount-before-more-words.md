@@ -1,6 +1,6 @@
 # twice-3: `12,5 zł` and `1,250.00 usd for Q1` still paid 12.00 and 1.00
 
-**Found** by a tester who tried to break the later fixes of the feed and of `pay-file`.
+**Found by** an attempt to break the later fixes of the feed and of `pay-file`.
 
 **How it showed.** Both were typed without quotes.
 

@@ -1,6 +1,6 @@
 # twice-3: Python and Java did not sync the name of the handovers' file
 
-**Found by** a tester's reading. We saw it in their system calls, and cut no power.
+**Found by** reading. We saw it in their system calls, and cut no power.
 
 **How it would show.** After a power cut, a client has the older file again, and believes retired keys until it hears of the handover anew.
 

@@ -1,6 +1,6 @@
 # twice-4: `verify --received` passed a proof that a loss had undone
 
-**Found by** a tester of the same option for receipts ([known-38](restore-10-renewal-does-not-last.md)).
+**Found by** a test of the same option for receipts ([known-38](restore-10-renewal-does-not-last.md)).
 
 **How it showed.** A proof of a balance was saved, and the members then accepted the loss of its block. With the date of its arrival, it verified.
 

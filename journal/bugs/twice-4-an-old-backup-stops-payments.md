@@ -1,6 +1,6 @@
 # twice-4: after an old backup, a running connector paid nothing
 
-**Found** by a tester who tried to break the later fixes of the feed and of `pay-file`.
+**Found by** an attempt to break the later fixes of the feed and of `pay-file`.
 
 **How it showed.** Payments got 503 until a restart, while the status was 200.
 

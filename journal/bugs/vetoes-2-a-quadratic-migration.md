@@ -1,6 +1,6 @@
 # vetoes-2: the connector's migration was quadratic on PostgreSQL
 
-**Found by** a tester who tried to break the fix of again-1.
+**Found by** an attempt to break the fix of again-1.
 
 **How it showed.** With 60,000 idle wallets and 30,000 movements, an upgraded connector did not serve within a minute.
 

@@ -1,6 +1,6 @@
 # vetoes-4: the gateway read the debits for each invalid transaction
 
-**Found by** a tester who tried to break the fix of [again-3](again-3-an-invalid-copy-late-in-a-run.md).
+**Found by** an attempt to break the fix of [again-3](again-3-an-invalid-copy-late-in-a-run.md).
 
 **How it showed.** A message of 1,000 transactions with an empty UETR had no report after 100 s.
 
