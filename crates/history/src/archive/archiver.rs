@@ -95,6 +95,7 @@ struct Plan {
     reviews: u64,
     /// What the listings since then have shown.
     listed: BTreeMap<u64, BTreeSet<FileId>>,
+    listed_seal: Option<Option<CutNumber>>,
     /// Chunks for which a listing is not enough.
     doubts: BTreeSet<FileId>,
     /// The last seal that has had a task. It is read at once, because the write log moves on.
@@ -171,6 +172,7 @@ impl Archiver {
                 // What else was stored at that time may be gone too, as under a mount point.
                 (plan.review_at, plan.rest_until) = (now, now + PAUSE);
                 self.copier.archive.doubt(id);
+                self.copier.history.standing().on_tried(id, false);
             }
             (Err(Failure::Unreadable(_)), _) => {
                 // It may fail for good. The check finds out whether that matters.
@@ -332,8 +334,11 @@ impl Archiver {
                 let is_doubted = self.plan.lock().doubts.contains(&id);
                 let is_unread = history.shelf().is_read_back(id) == Some(false);
                 // One that is listed and unread is a hard link, of which no page was checked on its way.
-                let copied = match self.is_listed(id)? {
-                    true if !is_unread => Ok(false),
+                let is_listed = self.is_listed(id)?;
+                let is_sound = is_listed && !is_unread && self.has_been_read(id)?;
+                history.standing().on_tried(id, is_sound);
+                let copied = match is_listed {
+                    _ if is_sound => Ok(false),
                     false if is_unread && !is_doubted => {
                         copier.new_chunk(id, id.size_bytes > self.room_bytes()).map(|()| true)
                     }
@@ -342,6 +347,7 @@ impl Archiver {
                 history.on_archived(id);
                 history.standing().on_copied(id, matches!(copied, Err(Failure::Unreadable(_))));
                 let is_copied = copied?;
+                history.standing().on_tried(id, true);
                 self.plan.lock().doubts.remove(&id);
                 return Ok(if is_copied { Work::Copied } else { Work::Other });
             }
@@ -361,7 +367,7 @@ impl Archiver {
             Task::Seal => {
                 let (cut, items) = self.plan.lock().seal.clone().expect("it came with its task");
                 copier.seal(&numbered(SEALS, cut), items)?;
-                history.standing().expect_seal(cut);
+                history.standing().on_seal_stored(cut);
             }
             Task::Checkpoint => {
                 let number = self.plan.lock().checkpoint.expect("it came with its task");
@@ -380,6 +386,20 @@ impl Archiver {
             Task::Check => copier.check(self.is_stopping)?,
         }
         Ok(Work::Other)
+    }
+
+    /// Whether the archive's copy was read back, which a stop or a crash may have prevented. A seal is
+    /// stored only after that.
+    fn has_been_read(&self, id: FileId) -> Result<bool, Error> {
+        if let Some(is_sound) = self.copier.history.standing().last_try(id) {
+            return Ok(is_sound);
+        }
+        let known = self.plan.lock().listed_seal;
+        let list =
+            || Ok::<_, Error>(self.copier.archive.seals()?.next().transpose()?.map(|it| it.0));
+        let sealed = known.map_or_else(list, Ok)?;
+        self.plan.lock().listed_seal = Some(sealed);
+        Ok(Some(id.number) <= sealed)
     }
 
     /// A chunk that is not is in doubt from then on, so that a later listing cannot vouch for a put
@@ -411,7 +431,8 @@ impl Plan {
     }
 
     fn review(&mut self, now: Duration) {
-        (self.chunks, self.epoch, self.groups, self.listed, self.strikes) = Default::default();
+        (self.chunks, self.epoch, self.groups, self.strikes) = Default::default();
+        (self.listed, self.listed_seal) = Default::default();
         self.doubts = self.doubts.iter().copied().filter(|id| self.is_copying(*id)).collect();
         (self.review_at, self.reviews) = (now + REVIEW_INTERVAL, self.reviews + 1);
         if self.seal.is_some() {

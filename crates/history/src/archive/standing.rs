@@ -3,7 +3,7 @@
 //! Whoever finds a lack notes it here, and only the archiver takes one back, once it has looked again.
 //! Meanwhile history is not whole, no stop is clean, and no copy is dropped or key erased.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use tidewater_protocol::{CutNumber, Epoch};
@@ -30,6 +30,8 @@ struct State {
     is_refused: bool,
     /// The local chunks that the archive took at the last try, and did not give back.
     unreadable: BTreeSet<Lack>,
+    /// Whether the last try at a chunk has ended with a sound copy. A stored seal says so of those under it.
+    tries: BTreeMap<FileId, bool>,
 }
 
 impl Standing {
@@ -85,6 +87,19 @@ impl Standing {
         if is_unreadable && unreadable.len() < MAX_DOUBTS {
             unreadable.insert(Lack::File(chunk));
         }
+    }
+
+    pub(super) fn on_tried(&self, chunk: FileId, is_sound: bool) {
+        self.0.lock().tries.insert(chunk, is_sound);
+    }
+
+    pub(super) fn last_try(&self, chunk: FileId) -> Option<bool> {
+        self.0.lock().tries.get(&chunk).copied()
+    }
+
+    pub(super) fn on_seal_stored(&self, cut: CutNumber) {
+        self.expect_seal(cut);
+        self.0.lock().tries.retain(|chunk, is_sound| chunk.number > cut || !*is_sound);
     }
 
     pub(super) fn on_refused(&self) {

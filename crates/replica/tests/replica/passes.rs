@@ -135,10 +135,9 @@ fn a2_a_page_that_goes_bad_in_the_archive_is_found_before_the_local_one_goes() {
     rig.archive().pages(id, Caching::Bypassed).check().unwrap();
 }
 
-#[test]
-fn a1_a_new_copy_with_a_bad_page_that_no_sample_reads_is_stored_again() {
-    let history = heavy();
-    let mut rig = keeping_its_chunks(&history);
+/// Its archiver has just stored a copy of this new chunk with a bad page, which no sample reads.
+fn after_a_bad_copy(history: &History) -> (Rig<'_>, Archiver, FileId) {
+    let mut rig = keeping_its_chunks(history);
     rig.tend();
     let id = FileId::chunk(&run_to_next_cut(&mut rig));
     rig.objects().faults.lock().is_careless = true;
@@ -148,10 +147,49 @@ fn a1_a_new_copy_with_a_bad_page_that_no_sample_reads_is_stored_again() {
         (!archive.list_chunks(0).unwrap().is_empty()).then_some(step.is_err())
     });
     assert_eq!(has_failed, Some(true));
-
     rig.objects().faults.lock().is_careless = false;
+    (rig, archiver, id)
+}
+
+#[test]
+fn a1_a_new_copy_with_a_bad_page_that_no_sample_reads_is_stored_again() {
+    let history = heavy();
+    let (rig, archiver, id) = after_a_bad_copy(&history);
     (100..120).for_each(|second| _ = archiver.step(Duration::from_secs(second)));
-    archive.pages(id, Caching::Bypassed).check().unwrap();
+    rig.archive().pages(id, Caching::Bypassed).check().unwrap();
+}
+
+/// Unlike that of a stop, this archiver does not also read the first 64 MiB just in case.
+fn assert_that_the_next_archiver_mends(rig: &Rig, id: FileId) {
+    let chunks = rig.reader().history().clone();
+    let next = Archiver::new(rig.archive().into(), chunks, rig.store.clone(), u64::MAX);
+    (0..20).for_each(|second| _ = next.step(Duration::from_secs(second)));
+    assert!(!next.is_behind());
+    rig.archive().pages(id, Caching::Bypassed).check().unwrap();
+}
+
+#[test]
+fn a1_a_listing_does_not_vouch_for_a_copy_that_has_not_read_back_before_a_stop_or_a_crash() {
+    let history = heavy();
+    for has_crashed in [false, true] {
+        let (rig, _, id) = after_a_bad_copy(&history);
+        rig.store.sync().unwrap();
+        let rig = if has_crashed { rig.after_power_loss(0) } else { rig };
+        assert_that_the_next_archiver_mends(&rig, id);
+    }
+}
+
+#[test]
+fn a1_a_listing_does_not_vouch_for_a_sealed_copy_that_was_found_damaged_before_a_stop() {
+    let history = heavy();
+    let mut rig = keeping_its_chunks(&history);
+    let [id, _] = [(); 2].map(|()| FileId::chunk(&run_to_next_cut(&mut rig)));
+    rig.tend();
+    rig.objects().tamper(&id.name(), |it| it[HIDDEN_BYTE] ^= 1);
+    let chunks = rig.reader().history().clone();
+    let deleting = Archiver::new(rig.archive().into(), chunks, rig.store.clone(), 0);
+    assert!((0..50).any(|_| deleting.step(Duration::ZERO).is_err()));
+    assert_that_the_next_archiver_mends(&rig, id);
 }
 
 /// A validator on a real disk, with its archive beside its data folder.
