@@ -167,6 +167,12 @@ pub fn parse_named(argument: &str) -> Result<Named, String> {
         Err(_) if path.exists() => read(path)
             .map(|file| Named { id: file.wallet, key: Some(file.key) })
             .map_err(|it| format!("{it:#}")),
+        Err(_)
+            if let Some((wallet, customer)) = argument.split_once(':')
+                && wallet.parse::<WalletId>().is_ok() =>
+        {
+            Err(format!("give only the wallet here, and begin the memo with customer:{customer}"))
+        }
         Err(error @ AddressError::Shape) => Err(format!("there is no such file, and {error}")),
         Err(error @ AddressError::Checksum) => Err(error.to_string()),
     }
@@ -180,6 +186,12 @@ pub fn parse_wallet(argument: &str) -> Result<WalletId, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_customers_address_gets_the_advice_to_use_the_memo() {
+        let error = parse_wallet(&format!("{}:007-84", WalletId::HELD)).unwrap_err();
+        assert!(error.ends_with("begin the memo with customer:007-84"), "{error}");
+    }
 
     #[test]
     fn a_public_key_is_read_as_key_services_export_it() {

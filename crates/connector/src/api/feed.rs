@@ -126,7 +126,7 @@ struct Unproven {
     complete_from: u64,
 }
 
-/// List the wallets for which the feed has stopped after an upgrade from b1e7e849.
+/// List the wallets for which the feed has stopped after an upgrade, since it cannot prove their earlier movements.
 #[utoipa::path(
     get, path = "/v1/watched/unproven", tag = "feed",
     responses(

@@ -94,9 +94,10 @@ impl Monitor {
 async fn ready(State(monitor): State<Arc<Monitor>>) -> (StatusCode, &'static str) {
     match monitor.is_ready().await {
         true => (StatusCode::OK, "ready\n"),
-        false => {
-            (StatusCode::SERVICE_UNAVAILABLE, "not ready: /v1/status fails, or has no lag_ms\n")
-        }
+        false => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "not ready: /v1/status fails, or its lag_ms is missing or over 10 s\n",
+        ),
     }
 }
 
