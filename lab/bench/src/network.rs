@@ -48,17 +48,18 @@ pub fn prepare(layout: &Layout, mut parameters: Parameters, shard: Shard) -> Res
         api_port: layout.port(validator.into(), Service::Clients),
         admin_port: layout.port(validator.into(), Service::Admin),
     };
+    let opening_balances = opening_balances(layout)?;
+    let accounts = opening_balances.iter().len();
     let mut network = Network::new(NetworkPlan {
         name: format!("lab-{}", layout.seed),
         seed: layout.secret("validators"),
         parameters,
         currencies: [Currency::USD, Currency::MXN].map(rules).into(),
-        opening_balances: opening_balances(layout)?,
+        opening_balances,
         sites: layout.everyone().map(site).collect(),
     });
     for config in network.configs.iter_mut().filter(|_| layout.has_least_memory) {
-        let least_mib = MemoryPlan::least_mib(config, &network.genesis, layout.wallets as usize);
-        config.resources.memory_mib = least_mib;
+        config.resources.memory_mib = MemoryPlan::least_mib(config, &network.genesis, accounts);
     }
     for config in network.configs.iter_mut().filter(|_| layout.newcomers > 0) {
         // A validator that has slept may find none of the members that it knows.
