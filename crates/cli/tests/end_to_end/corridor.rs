@@ -270,6 +270,36 @@ fn a_refusal_is_final_and_silence_is_not() {
     corridor.assert_pesos(17_050);
 }
 
+#[test]
+fn a_repeat_gets_its_first_answer_after_its_firms_have_left_the_directory() {
+    let mut corridor = Corridor::new();
+    let plain = |to: Value| json!({ "to": to, "amount": "1", "currency": "USD" });
+    let hold = json!({ "payment": remittance(), "expires_in": "1h", "resolver": BICS[MX] });
+    let paid = corridor.pay(US, "PAID", remittance());
+    let held = corridor.firm(US).order("holds", "HELD", hold.clone());
+    assert_eq!([&paid["status"], &held.1["status"]], ["applied"; 2]);
+    corridor.pay(US, "TO-A-FIRM", plain(json!(BICS[FX])));
+    corridor.pay(US, "TO-BOB", plain(json!(corridor.folder.wallet(&key_file("bob")).id())));
+    corridor.banks[MX].answers(json!({ "accept": false, "reason": "AC04" }));
+    let refused = corridor.pay(US, "REFUSED", remittance());
+
+    // A BIC that is not listed stands neither for a firm that is, nor for a wallet that was none.
+    for key in ["TO-A-FIRM", "TO-BOB"] {
+        corridor.assert_fails(US, key, plain(json!("MISTYPED")), 422, "not in the directory");
+    }
+    corridor.publish(json!([corridor.entries()[US]]), "");
+    corridor.restart(US, "");
+    assert_eq!(corridor.pay(US, "PAID", remittance()), paid);
+    assert_eq!(corridor.pay(US, "REFUSED", remittance()), refused);
+    assert_eq!(corridor.firm(US).order("holds", "HELD", hold), held);
+    corridor.assert_fails(US, "PAID", with(remittance(), "amount", json!("11")), 409, "contents");
+    corridor.assert_fails(US, "NEW", plain(json!(BICS[MX])), 422, "not in the directory");
+    let batch = ["PAID", "NEW"].map(|it| json!({ "reference": it, "payment": remittance() }));
+    let answers = corridor.firm(US).call("payments/batch", Some(json!(batch))).1;
+    assert_eq!([&answers[0], &answers[1]["status"]], [&paid, &json!("refused")]);
+    corridor.assert_pesos(17_050);
+}
+
 /// The bank refuses what it takes for a duplicate, while an order that it has signed is on its way.
 #[test]
 fn a_refusal_that_comes_after_the_payment_does_not_hide_it() {
