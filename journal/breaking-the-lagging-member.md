@@ -35,6 +35,6 @@ Since 312351c8 a light load puts nothing off at all, so the first two ran with a
 - **A stop can exit with 0 although the archive took a page of a copy wrongly.** That is new, and [the price of the sample](fewer-passes.md). After a wipe, peers must supply that page. The test of a careless archive passed only because the sample covers its small chunk. **Mended since:** a new copy is read in full again, and a large chunk has a test.
 - A bad write now costs a restart (W17). Before, the chunk was just written again.
 - While a member puts execution off, a bank that can reach no other gets nothing. Since 312351c8, that takes a heavy load.
-- `ld.so tidewater node` no longer starts, unless `MIMALLOC_PURGE_DELAY` is set.
+- `ld.so tidewater node` no longer starts, unless `MIMALLOC_PURGE_DELAY` is set. **Mended since:** the new start repeats the kernel's command line, which has the loader's arguments. The allocator's crate has no safe call for the option.
 - S11's filter was only read. It drops a true message only until the receiver has that block's QC, which a quorum holds, and a liar can lose only its own messages. It cannot tell an undone QC between a member's first pledge and its first new commit.
 - Overload with a lagging executor was not tested: at 150,000 a second, the load generator was the limit.

@@ -3,8 +3,9 @@
 pub(crate) mod logging;
 pub(crate) mod service;
 
+use std::ffi::OsStr;
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
+use std::os::unix::{ffi::OsStrExt, process::CommandExt};
 use std::path::Path;
 use std::process::{self, Command};
 use std::sync::Arc;
@@ -88,7 +89,7 @@ fn serve(
     }
     tracing::info!("starting again from a checkpoint that peers vouch for");
     log.flush();
-    Err(NodeError::System(same_command().exec()))
+    Err(NodeError::System(same_command().map_err(NodeError::System)?.exec()))
 }
 
 /// SIGTERM and SIGINT set the returned flag.
@@ -212,17 +213,22 @@ fn tell_supervisor() {
 /// has set the variable: call it before anything is read or opened.
 pub fn keep_freed_memory() -> io::Result<()> {
     const DELAY_MS: &str = "MIMALLOC_PURGE_DELAY";
-    env::var_os(DELAY_MS).map(drop).ok_or_else(|| same_command().env(DELAY_MS, "10000").exec())
+    if env::var_os(DELAY_MS).is_some() {
+        return Ok(());
+    }
+    Err(same_command()?.env(DELAY_MS, "10000").exec())
 }
 
 /// For a new run under the same process id, so that a supervisor notices nothing.
-fn same_command() -> Command {
+fn same_command() -> io::Result<Command> {
     // If an upgrade has replaced the file, the path leads nowhere, but this version is still open.
     let program = env::current_exe().ok().filter(|path| path.exists());
-    let mut arguments = env::args_os();
+    // Under `ld.so tidewater`, the program is the loader, and `env::args_os` lacks its arguments.
+    let line = std::fs::read("/proc/self/cmdline")?;
+    let mut arguments = line[..line.len() - 1].split(|&it| it == 0).map(OsStr::from_bytes);
     let mut command = Command::new(program.unwrap_or_else(|| "/proc/self/exe".into()));
     command.arg0(arguments.next().unwrap_or_default()).args(arguments);
-    command
+    Ok(command)
 }
 
 /// The usual soft limit of 1,024 is less than the peers and clients of a large committee need.
@@ -274,7 +280,7 @@ mod tests {
             return assert!(said.contains(" 1 passed"), "{said}");
         };
         if std::fs::remove_file(name).is_ok() {
-            panic!("{}", same_command().exec());
+            panic!("{}", same_command().unwrap().exec());
         }
     }
 }
