@@ -25,9 +25,13 @@ PAYERS = ["alice", "bob", "carol", "provider"]
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
+def old_folder(commit: str) -> Path:
+    return Path(os.environ.get("OLD_PROGRAMS", ROOT / "target/old"), commit).resolve()
+
+
 def old_program(commit: str) -> Path:
     """Builds the commit's `tidewater`, unless it is in $OLD_PROGRAMS/COMMIT already."""
-    program = Path(os.environ.get("OLD_PROGRAMS", ROOT / "target/old"), commit, "tidewater").resolve()
+    program = old_folder(commit) / "tidewater"
     if not program.exists():
         with tempfile.TemporaryDirectory() as source:
             files = subprocess.check_output(["git", "archive", commit], cwd=ROOT)
@@ -97,13 +101,16 @@ class Network:
 
     def stop_localnet(self) -> None:
         """It kills its validators without a warning."""
-        process = self.processes.pop("localnet")
-        process.terminate()
-        process.wait()
+        self.stop("localnet")
 
-    def spawn(self, name: Any, arguments: str) -> None:
+    def stop(self, name: Any) -> int:
+        process = self.processes.pop(name)
+        process.terminate()
+        return process.wait()
+
+    def spawn(self, name: Any, arguments: str, program: Path | None = None) -> None:
         with (self.folder / f"{name}.log").open("a") as log:
-            self.processes[name] = subprocess.Popen([self.program, *arguments.split()], cwd=self.folder, stdout=log, stderr=log)
+            self.processes[name] = subprocess.Popen([program or self.program, *arguments.split()], cwd=self.folder, stdout=log, stderr=log)
 
     def start(self, *members: int) -> None:
         for member in members:
