@@ -154,6 +154,9 @@ class Bank:
         self.answers.append((folder, answers))
         return answers
 
+    def has_paid(self) -> bool:
+        return any(any(answers.values()) for _, answers in self.answers)
+
     def send(self, release: Release, outbox: str, batch: list[Payment]) -> Answers:
         answers = {}
         for it in batch:
@@ -174,7 +177,7 @@ class Bank:
 
     def with_gateway(self, release: Release, outbox: str, batch: list[Payment]) -> Answers:
         gateway = release.folder / "sdk/java/iso20022"
-        sample = (gateway / "pacs.008.xml").read_text().replace("<Ccy>MXN</Ccy>", "")
+        sample = (gateway / "pacs.008.xml").read_text().replace("MXN", "USD")
         head, one, tail = re.split("(<CdtTrfTxInf>.*</CdtTrfTxInf>)", sample, flags=re.DOTALL)
         message = head.replace("<NbOfTxs>1", f"<NbOfTxs>{len(batch)}")
         for it in batch:
@@ -315,9 +318,7 @@ class Clients:
                 time.sleep(4)
 
         self.run(pay)
-        wait_until(
-            "all have paid", lambda: all(any(dict(it.answers).values()) for it in self.banks)
-        )
+        wait_until("all have paid", lambda: all(it.has_paid() for it in self.banks))
 
     def race(self) -> None:
         """The changelog forbids this beside the releases that send plain transfers."""
