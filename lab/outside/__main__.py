@@ -10,13 +10,17 @@ import sys
 import tempfile
 from pathlib import Path
 
+import access_checks
 import book_checks
+import connector_checks
 import firm_checks
 import firm_tamper
 import formats
+import operation_checks
 import tamper
 from clients import Clients
 from coding import code_and_read_back
+from connectors import Connectors
 from faults import Faults
 from impostor import LIES
 from judge import CHECKS, Judge
@@ -25,7 +29,8 @@ from orders import Orders
 from record import Recorder, read_record
 from sdks import COMMANDS
 
-TAMPERINGS = tamper.TAMPERINGS + firm_tamper.TAMPERINGS + book_checks.TAMPERINGS
+PARTS = [book_checks, connector_checks, access_checks, operation_checks]
+TAMPERINGS = [it for part in [tamper, firm_tamper, *PARTS] for it in part.TAMPERINGS]
 
 # A run that never met one of these has not tested what it claims to.
 MUST_BE_SEEN = [
@@ -49,6 +54,20 @@ MUST_BE_SEEN = [
     "rejected: stale_book",
     "heads of open books",
     "pages of books",
+    "applied seizures",
+    "rejected: not_frozen",
+    "rejected: not_opened",
+    *(f"connectors said: {it}" for it in ["applied", "rejected", "cancelled", "conflict", "404"]),
+    "keys for which two orders raced",
+    "keys that a connector found paid by another program",
+    "remittances that a bank refused",
+    "refunds over the cap",
+    "effects of lost folders at connectors",
+    "readers told of pruning",
+    "movements that a webhook got again",
+    "reads forbidden to a credential",
+    "reads opened by a credential",
+    "answers with a date before the ledger's time",
     "old balances signed",
     "proofs from ended epochs",
     "statements proved by the SDK",
@@ -75,19 +94,24 @@ MUST_BE_SEEN = [
 async def run(network, options):
     orders = Orders(random.Random(options.seed))
     clients = Clients(network, orders, options.rate)
+    connectors = Connectors(network, orders)
+    network.sponsored_wallets = [formats.address(it) for it in orders.rich[40:42]]
     try:
         genesis = await network.found(orders.charter())
         orders.network = formats.network_id(genesis)
         orders.write_key(network.folder / "treasury.key", orders.treasury)
         opening = [(formats.address(wallet), *rest) for wallet, *rest in orders.opening]
         network.record("genesis", genesis=genesis, opening=opening)
-        faults = Faults(network, clients)
+        network.record("sponsored", wallets=network.sponsored_wallets)
+        await connectors.set_up()
+        faults = Faults(network, clients, connectors)
         length = await faults.run()
         if options.coded:
             print(f"{'':9}code the history, and read it back", flush=True)
             await code_and_read_back(faults, length)
     finally:
         await clients.abandon()
+        await connectors.close()
         await network.close()
         network.record.file.close()
 
@@ -103,7 +127,7 @@ def judge(folder):
     global JUDGE, FINDINGS
     gc.disable()
     JUDGE = Judge(read_record(folder / "record.jsonl"))
-    checks = CHECKS + firm_checks.CHECKS + book_checks.CHECKS
+    checks = CHECKS + [it for part in [firm_checks, *PARTS] for it in part.CHECKS]
     FINDINGS = {check: dict.fromkeys(check(JUDGE)) for check in checks}
     seen = JUDGE.seen
     seen.update({"transfers signed": len(JUDGE.events["signed"]), "log entries": len(JUDGE.log)})
@@ -134,6 +158,7 @@ def main():
     # Off because it adds a minute or two: see journal/bugs/known-46-the-second-checker.md.
     # Turn it on after any change to coded reads.
     parser.add_argument("--coded", action="store_true", help="also read the log back from pieces")
+    parser.add_argument("--first-port", type=int, help="default: some free ports below 7000")
     parser.add_argument("--keep", action="store_true", help="keep the folder of a run that passes")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge a kept run again")
     options = parser.parse_args()
@@ -141,7 +166,9 @@ def main():
     print(f"The record and the validators' logs are in {folder}", flush=True)
     if not options.judge:
         record = Recorder(folder / "record.jsonl")
-        network = Network(options.programs.resolve(), folder, options.validators, record)
+        network = Network(
+            options.programs.resolve(), folder, options.validators, record, options.first_port
+        )
         asyncio.run(run(network, options))
     has_passed = judge(folder)
     print("PASSED" if has_passed else "FAILED")

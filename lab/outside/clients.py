@@ -22,6 +22,7 @@ class Clients:
         self.newest_settled, self.log_length = 0, 1
         self.liars, self.is_running, self.is_resting = [], True, False
         self.banks = [Bank(sdk, self) for sdk in COMMANDS]
+        self.paid_by_command = []
 
     def spawn(self, work):
         task = asyncio.create_task(work)
@@ -241,6 +242,7 @@ class Clients:
                     "paid", reference=reference, code=code, sent=sent, life_s=life_s, errors=errors
                 )
                 if code == 0 and patience_s == 30:
+                    self.paid_by_command.append(reference)
                     break
             if not self.is_running:
                 return

@@ -2,23 +2,28 @@
 
 import asyncio
 import json
+import re
 import shutil
 import signal
 
+from access_checks import ask_without_a_pass
 from book_clients import BookClients
+from connector_clients import ConnectorClients
 from firm_clients import FirmClients
 from formats import address
 from impostor import LIES, Impostor
 from judge import compact, digest_of
-from network import ADMIN
+from network import ADMIN, SPONSOR
 from record import now
 
 RECOVERY_LIMIT_S = 10
 READ_BACK_LIMIT_S = 300
+CLOCKS_AHEAD_S = 12
 
 
 class Faults:
-    def __init__(self, network, clients):
+    def __init__(self, network, clients, connectors):
+        self.payers = ConnectorClients(clients, connectors)
         self.network, self.clients, self.record = network, clients, network.record
         self.everyone, self.f = network.members, network.max_faulty
         self.step, self.has_new_keys = None, None
@@ -27,8 +32,10 @@ class Faults:
         """Gives the length of the final log."""
         steps = [
             self.first_start,
+            self.stop_leaders_in_turn,
             self.kill_leaders,
             self.pause_leaders,
+            self.stop_an_elected_leader_and_wipe_it,
             self.pause_all,
             self.cut_off_leaders,
             self.split_without_quorum,
@@ -55,6 +62,11 @@ class Faults:
             await step()
             await self.network.wait_for("/ready", self.everyone)
         await self.clients.finish()
+        await self.payers.finish()
+        print(
+            f"{(now() - began) / 1e6:5.0f} s  all clocks are ahead, and are set right", flush=True
+        )
+        await self.all_clocks_are_ahead()
         print(f"{(now() - began) / 1e6:5.0f} s  kill all, and read back", flush=True)
         return await self.read_back()
 
@@ -77,6 +89,8 @@ class Faults:
         self.clients.begin()
         FirmClients(self.clients).begin()
         BookClients(self.clients).begin()
+        self.payers.begin()
+        self.clients.spawn(self.clients.every(0.2, lambda: ask_without_a_pass(self.clients)))
         await self.expect_receipts(3)
 
     async def kill_leaders(self):
@@ -90,6 +104,55 @@ class Faults:
         self.network.signal(victims, signal.SIGSTOP)
         await self.expect_receipts(6)
         self.network.signal(victims, signal.SIGCONT)
+
+    async def failed_rounds(self, node):
+        page = await self.network.call(node, "/metrics", door=ADMIN, timeout_s=20)
+        return float(re.search(r"^tidewater_failed_rounds\S* (\S+)", page["body"], re.M)[1])
+
+    async def stop_the_leader(self, was_elected):
+        await self.network.wait_for("/ready", self.everyone)
+        node, witness = await self.leaders(2)
+        before, sent = await self.failed_rounds(witness), now()
+        ending = {"code": await self.network.stop(node), "took_us": now() - sent}
+        await self.expect_receipts()
+        failed = await self.failed_rounds(witness) - before
+        self.record("stop", node=node, was_elected=was_elected, failed_rounds=failed, **ending)
+        return node
+
+    async def stop_leaders_in_turn(self):
+        """No leader has failed yet, so none has a long least stay (L3)."""
+        for _ in range(3):
+            self.network.start([await self.stop_the_leader(was_elected=False)])
+
+    async def stop_an_elected_leader_and_wipe_it(self):
+        """The status 0 allows that."""
+        node = await self.stop_the_leader(was_elected=True)
+        self.replace_disk(node, with_backup=False)
+        self.network.start([node])
+        await self.expect_whole(node)
+
+    async def all_clocks_are_ahead(self):
+        """The ledger's time then leads for a while, and the answers must show the true date.
+
+        The other clients have ended, since most of them count deadlines from their own clocks.
+        """
+        self.step = "all clocks are set right"
+        self.record("outage")
+        self.network.kill(self.everyone)
+        self.network.start(self.everyone, in_lab=True)
+        await self.network.wait_for("/ready", self.everyone)
+        self.network.strike(["clock-skew"], self.everyone, amount=CLOCKS_AHEAD_S * 1000)
+        await asyncio.sleep(7)
+        self.network.strike([], [])
+        await asyncio.sleep(1)  # The lab's validators learn of that a moment later.
+        self.clients.orders.lead_s = CLOCKS_AHEAD_S
+        self.clients.is_running = True
+        self.clients.spawn(
+            self.clients.every(0.1, lambda: self.clients.submit(self.clients.orders, 10))
+        )
+        self.clients.spawn(self.clients.every(0.1, self.clients.read_balance))
+        await self.expect_receipts(8)
+        await self.clients.finish()
 
     async def pause_all(self):
         self.network.signal(self.everyone, signal.SIGSTOP)
@@ -254,7 +317,8 @@ class Faults:
             f"--recovery-key {euro_recovery} --out euro.json"
         )
         changes = (
-            "--add-currency euro.json --set key_change_interval_ms=10000 "
+            "--add-currency euro.json --set issuer_opens_EUR=1 "
+            "--set key_change_interval_ms=10000 "
             f"--reset-issuer MXN --signing-key {signing} --recovery-key {recovery}"
         )
         await self.propose("amendment", f"draft {changes}", self.everyone[self.f :])
@@ -283,7 +347,7 @@ class Faults:
         self.network.relays.cut_off([])
 
     async def replace_a_member_while_one_is_killed(self):
-        leaver, victim = await self.leaders(2)
+        leaver, victim = [it for it in await self.leaders(3) if it != SPONSOR][:2]
         newcomer = self.network.founders
         await self.network.must(f"governance apply {self.network.identity(newcomer)}")
         self.network.configure(newcomer)

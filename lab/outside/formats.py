@@ -14,7 +14,7 @@ ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 SUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 RESULTS, EXPIRED, BALANCE, HANDOVER, SETTINGS = 6, 7, 8, 11, 16
 SEAL, HOLD_STATUS, BOOK = 12, 21, 23
-PAY, CHANGE, FREEZE, GOVERN, HOLD, SETTLE, RELEASE, NOTE = range(8)
+PAY, CHANGE, FREEZE, GOVERN, HOLD, SETTLE, RELEASE, NOTE, SEIZE = range(9)
 SIGNING_KEY, RECOVERY_KEY, CONSENT, POLICY = range(4)
 # The microseconds of a deadline that claims its reference, and names no payer.
 CLAIM_MARK = 999_983
@@ -22,7 +22,7 @@ REJECTIONS = (
     "insufficient_funds overflow below_reserve wrong_key frozen consent_required wrong_sequence "
     "no_account short_of_signatures lapsed key_reused unworkable not_awaited not_a_member "
     "too_many_accounts duplicate_reference no_hold hold_expired too_many_holds approval_required "
-    "stale_book"
+    "stale_book not_opened not_frozen"
 ).split()
 PARAMETERS = (
     "max_deadline_ahead_ms max_clock_skew_ms max_batch_lifetime_ms max_batch_bytes "
@@ -107,7 +107,7 @@ class Transfer:
     def legs(self):
         if self.kind in (HOLD, SETTLE, RELEASE):
             return self.action[0].legs
-        return self.action if self.kind == PAY else []
+        return self.action if self.kind in (PAY, SEIZE) else []
 
     def claim_count(self):
         """How many signers its deadline names as payers, or None if it claims no reference."""
@@ -179,6 +179,8 @@ def parse(data):
             claims = [Claim(signers[signer][0], *rest) for signer, *rest in listed]
         if kind == PAY:
             action = parse_legs(data, at + 1)
+        elif kind == SEIZE:
+            action = [parse_leg(data, at + 1)]
         elif kind in (HOLD, SETTLE, RELEASE):
             action = parse_hold(data[at : at + size], memo=data[memo_at : -64 * count])
         elif kind in (CHANGE, FREEZE):

@@ -27,7 +27,7 @@ PASSING_REFUSALS = set(
 CALLS = ["submit", "lookup", "balance", "settings", "statement", "page"]
 CALLS += ["hold", "supply", "debits", "debit_page", "book", "book_page"]
 KINDS = ["payments", "changes", "freezes", "governance entries", "holds", "settlements", "releases"]
-KINDS += ["notes"]
+KINDS += ["notes", "seizures"]
 
 # Whether a claim's signature verifies. The runs on tampered records share it.
 VERIFIED = {}
@@ -225,13 +225,16 @@ class Judge:
         for it in self.events["paid"]:
             end = it["sent"] + (it["life_s"] or float("inf")) * 10**6
             tries[it["reference"].encode().ljust(16, b"\0")].append((it["sent"], end))
+        # A connector repeats paid references. Its order has a deadline of its own, and must lose.
+        asked = {it["key"]: it["sent"] for it in reversed(self.events["key"])}
         for (position, _, time, code, _), transfer in zip(self.log, self.transfers, strict=True):
             paid[transfer.reference] += code == 0
             if time > transfer.deadline:
                 yield f"position {position} took effect after its deadline"
             # The second is for the start of a process, and for the ledger's clock.
             ends = [end for sent, end in tries.get(transfer.reference, []) if sent <= time + 10**6]
-            if ends and transfer.deadline > max(ends) + 10**6:
+            is_connectors = code and asked.get(reference_of(transfer), 2**63) < time
+            if ends and transfer.deadline > max(ends) + 10**6 and not is_connectors:
                 yield f"position {position} could take effect after the end of --valid-for"
         told = defaultdict(list)
         for event in self.events["paid"]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import json
 import os
 import random
@@ -18,11 +19,16 @@ from relay import Relays
 API, PEERS, ADMIN = range(3)
 
 # Small segments and frequent cuts, so that a short run archives, and joins from a checkpoint.
-CUTS = {"cut_weight": 30_000, "cut_interval_ms": 10_000}
+PARAMETERS = {"cut_weight": 30_000, "cut_interval_ms": 10_000, "issuer_seizes_USD": 1}
+# The member whose pass our clients show. It never leaves.
+SPONSOR = 0
+SPONSORED_TOKEN = "the-token-of-a-firm-without-a-validator"
 SETTINGS = """
 genesis = "../genesis.json"
 opening_balances = "../opening-balances.bin"
 api.listen = "127.0.0.1:{api}"
+api.open_reads = false
+api.clients = [{{ name = "sponsored", token_sha256 = "{token_hash}", wallets = {wallets} }}]
 admin.listen = "127.0.0.1:{admin}"
 archive = {{ segment_kib = 2048, local_segments = 4 }}
 snapshots = {{ join_lead_s = 8 }}
@@ -47,11 +53,13 @@ def free_ports(count):
 class Network:
     """Validators are known by their folder's number. The one after the founders is a newcomer."""
 
-    def __init__(self, programs, folder, founders, record):
+    def __init__(self, programs, folder, founders, record, first_port=None):
         self.programs, self.folder, self.record = programs, folder, record
         self.founders, self.max_faulty = founders, (founders - 1) // 3
         self.members = list(range(founders))
-        self.first_port = free_ports((founders + 1) * (founders + 3))
+        # The ports after the newcomer's are the connectors'.
+        self.first_port = first_port or free_ports((founders + 2) * (founders + 3))
+        self.sponsored_wallets, self.member_pass = [], ""
         self.processes, self.strikes, self.http = {}, [], None
         routes = [
             (self.port(callee, 3 + caller), caller, callee, self.port(callee, PEERS))
@@ -78,7 +86,10 @@ class Network:
     def configure(self, node):
         ports = {"api": API, "peers": PEERS, "admin": ADMIN}
         settings = SETTINGS.format(
-            node=node, **{name: self.port(node, it) for name, it in ports.items()}
+            node=node,
+            token_hash=hashlib.sha256(SPONSORED_TOKEN.encode()).hexdigest(),
+            wallets=json.dumps(self.sponsored_wallets),
+            **{name: self.port(node, it) for name, it in ports.items()},
         )
         if node < self.founders:
             for peer in range(self.founders):
@@ -108,13 +119,18 @@ class Network:
         entries = " ".join(f"validator-{node}/entry.json" for node in self.members)
         await self.must(f"genesis assemble --charter charter.toml {entries}")
         # A charter must give all parameters or none.
-        parameters = json.loads((self.folder / "genesis.json").read_text())["parameters"] | CUTS
+        parameters = (
+            json.loads((self.folder / "genesis.json").read_text())["parameters"] | PARAMETERS
+        )
         table = "".join(f"{name} = {value}\n" for name, value in parameters.items())
         (self.folder / "charter.toml").write_text(f"{charter}\n[parameters]\n{table}")
         for name in ["genesis.json", "opening-balances.bin"]:
             (self.folder / name).unlink()
         await self.must(f"genesis assemble --charter charter.toml {entries}")
         self.describe_to_lab()
+        self.member_pass = (
+            await self.must(f"pass --member validator-{SPONSOR}/governance.key")
+        ).strip()
         return json.loads((self.folder / "genesis.json").read_text())
 
     def describe_to_lab(self):
@@ -128,13 +144,17 @@ class Network:
         (self.folder / "lab.json").write_text(json.dumps(layout))
         shutil.rmtree(scratch)
 
+    def environment(self, has_pass=True):
+        shown = {"TIDEWATER_PASS": self.member_pass} if has_pass and self.member_pass else {}
+        return os.environ | {"TIDEWATER_GENESIS": "genesis.json"} | shown
+
     async def command(self, arguments, kill_after_s=60):
         """Runs `tidewater`. Gives its exit code, its output and its errors."""
         process = await asyncio.create_subprocess_exec(
             self.programs / "tidewater",
             *arguments.split(),
             cwd=self.folder,
-            env=os.environ | {"TIDEWATER_GENESIS": "genesis.json"},
+            env=self.environment(),
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
         )
@@ -156,14 +176,18 @@ class Network:
             raise RuntimeError(f"`tidewater {arguments}` ended with {code}: {errors}")
         return output
 
-    async def call(self, node, path, body=None, door=API, timeout_s=4):
+    async def call(self, node, path, body=None, door=API, timeout_s=4, headers=None):
         """One HTTP call, as an event for the record. Its `status` is 0 if no answer came."""
         event = {"node": node, "path": path, "sent": now(), "status": 0, "body": None}
         url = f"http://127.0.0.1:{self.port(node, door)}{path}"
-        method = "POST" if body or path == "/safe-to-stop" else "GET"
-        timeout = aiohttp.ClientTimeout(timeout_s)
+        method = "POST" if body is not None or path == "/safe-to-stop" else "GET"
+        options = {"json": body, "timeout": aiohttp.ClientTimeout(timeout_s)}
+        options["headers"] = {"tidewater-pass": self.member_pass} if headers is None else headers
+        if path == "/safe-to-stop":
+            *_, login, _, password = (self.home(node) / "data/admin.netrc").read_text().split()
+            options["auth"] = aiohttp.BasicAuth(login, password)
         try:
-            async with self.http.request(method, url, json=body, timeout=timeout) as response:
+            async with self.http.request(method, url, **options) as response:
                 is_json = response.content_type == "application/json"
                 answer = await (response.json() if is_json else response.text())
                 return event | {"status": response.status, "body": answer}
@@ -206,6 +230,11 @@ class Network:
             if (held := self.home(node) / "held-writes.json").exists():
                 self.record("effects", node=node, counts={"power-loss": int(held.read_text())})
                 held.unlink()
+
+    async def stop(self, node):
+        """Gives the exit status after SIGTERM."""
+        self.signal([node], signal.SIGTERM)
+        return await asyncio.to_thread(self.processes.pop(node).wait, 60)
 
     def strike(self, kinds, victims, **details):
         """Turns on faults inside validators that run in the lab, and ends the earlier ones."""

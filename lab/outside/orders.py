@@ -7,7 +7,7 @@ from collections import defaultdict
 from nacl.signing import SigningKey
 
 import formats
-from formats import CHANGE, CONSENT, FREEZE, PAY, RECOVERY_KEY, SIGNING_KEY, address, u64
+from formats import CHANGE, CONSENT, FREEZE, PAY, RECOVERY_KEY, SEIZE, SIGNING_KEY, address, u64
 from record import now
 
 # The euro comes by an amendment. Orders name it from the start.
@@ -18,6 +18,7 @@ DEADLINE_S = 12
 class Orders:
     def __init__(self, random):
         self.random, self.keys, self.network = random, {}, None
+        self.lead_s = 0  # How far the ledger's time is ahead of the clock.
         self.issuers = {currency: self.new_key() for currency in RESERVES}
         self.rich = [self.new_key() for _ in range(150)]
         self.poor = [self.new_key() for _ in range(50)]
@@ -30,6 +31,9 @@ class Orders:
         self.opening = [(it, "USD", 10**8) for it in [*self.rich, self.treasury, *self.firms]]
         self.opening += [(it, "USD", 3000) for it in self.poor]
         self.opening += [(it, "MXN", 10**7) for it in self.providers]
+        # With the treasury, these run connectors. The payee's bank is in much of the other traffic.
+        self.corridor_provider, self.corridor_payee = self.rich[30], self.providers[0]
+        self.opening += [(self.corridor_provider, "MXN", 10**8)]
         # What some validator last said. It may be stale or false, which is part of the test.
         self.settings = defaultdict(dict)
 
@@ -72,7 +76,7 @@ class Orders:
         """A reference, a deadline and a memo. One deadline in twenty races its block."""
         seconds = self.random.uniform(0, 0.6) if self.random.random() < 0.05 else DEADLINE_S
         memo = self.random.randbytes(self.random.choice([0, 0, 20, 200]))
-        return self.random.randbytes(16), now() + int(seconds * 1e6), memo
+        return self.random.randbytes(16), now() + int((self.lead_s + seconds) * 1e6), memo
 
     def sign(self, data, keys):
         return data + b"".join(self.keys[key].sign(data).signature for key in keys)
@@ -148,6 +152,17 @@ class Orders:
         action = bytes([FREEZE]) + wallet + b"USD" + u64(sequence) + bytes([not self.is_often()])
         return [self.order([(self.issuers["USD"], self.key(self.issuers["USD"]))], action)]
 
+    def seizure(self):
+        """From an account that may be frozen. Some are signed by a key that is not the issuer's."""
+        issuer = self.issuers["USD"]
+        amount = self.amount() if self.is_often() else 10**12
+        leg = self.random.choice(self.changing), issuer, "USD", amount
+        key = self.key(issuer) if self.is_often() else self.wallet()
+        return [self.order([(issuer, key)], bytes([SEIZE]) + formats.leg_bytes(*leg))]
+
+    def seizure_without_a_right(self, leg, signer):
+        return self.order([(signer, signer)], bytes([SEIZE]) + formats.leg_bytes(*leg))
+
     def theft(self):
         """Well signed, by a key that never had a say in the wallet."""
         thief, victim = self.random.sample(self.rich, 2)
@@ -159,6 +174,10 @@ class Orders:
         leg = source, target, "USD", 7
         forged = bytearray(self.payment([leg, (target, source, "USD", 7)]))
         forged[-self.random.choice([10, 74])] ^= 1
+        frozen, dollars, pesos = (
+            self.random.choice(self.changing),
+            *map(self.issuers.get, ["USD", "MXN"]),
+        )
         makers = [
             lambda: bytes(forged),
             lambda: self.plain((source, target, "USD", 0)),
@@ -168,6 +187,9 @@ class Orders:
             lambda: self.payment([leg] * 9),
             lambda: self.payment([leg, (target, source, "USD", 7)], signers=[source]),
             lambda: self.payment([leg], signers=[source, self.treasury]),
+            lambda: self.seizure_without_a_right((frozen, dollars, "USD", 7), target),
+            lambda: self.seizure_without_a_right((frozen, target, "USD", 7), dollars),
+            lambda: self.seizure_without_a_right((frozen, pesos, "MXN", 7), pesos),
         ]
         return [self.random.choice(makers)()]
 
@@ -181,6 +203,7 @@ class Orders:
             self.mint_or_redeem: 8,
             self.change: 2,
             self.freeze: 2,
+            self.seizure: 1,
             self.theft: 1,
             self.invalid: 4,
         }

@@ -20,7 +20,7 @@ class Replay(State):
 
     def enter_epoch(self, height, began, configuration, resets):
         self.height, self.version = height, configuration["version"]
-        self.books.epoch_began = began
+        self.books.epoch_began, self.parameters = began, configuration["parameters"]
         former, self.limit = self.limit, configuration["parameters"]["max_deadline_ahead_ms"] * 1000
         if self.limit < former:
             self.honoured_until = began + 2 * former - self.limit

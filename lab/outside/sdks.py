@@ -1,7 +1,6 @@
 """Two banks, on the Python and on the Java SDK. The record gets all that each SDK believes."""
 
 import asyncio
-import itertools
 import json
 import subprocess
 import sys
@@ -23,13 +22,14 @@ PATIENCE_S = 90
 class Bank:
     def __init__(self, sdk, clients):
         self.sdk, self.clients, self.process = sdk, clients, None
-        self.references, self.turn = itertools.count(), asyncio.Lock()
+        self.payments, self.turn = 0, asyncio.Lock()
 
     async def work(self):
         """One client for the whole run, which must follow the handovers by itself."""
         self.process = await asyncio.create_subprocess_exec(
             *COMMANDS[self.sdk],
             cwd=self.clients.network.folder,
+            env=self.clients.network.environment(),
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             limit=1 << 24,
@@ -54,7 +54,8 @@ class Bank:
     async def ask_everything(self, liars):
         """Both banks use the same references and one outbox, so they are rivals too."""
         clients, orders, choice = self.clients, self.clients.orders, self.clients.random.choice
-        await self.ask(liars, "pay", f"SDK-{next(self.references)}", payee=address(orders.rich[-1]))
+        await self.ask(liars, "pay", f"SDK-{self.payments}", payee=address(orders.rich[-1]))
+        self.payments += 1
         await self.ask(liars, "balance", address(orders.rich[-1]))
         newest = next(it for it in reversed(clients.sent) if it["is_valid"])
         await self.ask(liars, "submit", newest["id"], bytes=newest["bytes"])

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from books import Books
-from formats import HOLD, PAY, Leg, Terms, Transfer
+from formats import HOLD, PAY, SEIZE, Leg, Terms, Transfer
 from state import DAY_US, Account, AccountName, ClaimName, Hold, State, Wallet, codes
 
 NEVER_KEPT = codes(
@@ -32,7 +32,8 @@ class Spending:
 
     def execute(self) -> list[int]:
         position = self.position
-        if failures := self.spend() if self.transfer.kind in (PAY, HOLD) else self.resolve():
+        rules = {PAY: self.spend, HOLD: self.spend, SEIZE: self.seize}
+        if failures := rules.get(self.transfer.kind, self.resolve)():
             return self.keep_rejection(position, failures[:1])
         state = self.state
         for name, account in self.accounts.items():
@@ -178,6 +179,20 @@ class Spending:
             )
         return []
 
+    def seize(self) -> list[int]:
+        """E35."""
+        ((source, issuer, currency, amount),) = self.legs
+        account = self.account((source, currency))
+        if failures := codes(wrong_key=not self.has_signed(issuer)) or codes(
+            not_frozen=not account.frozen,
+            insufficient_funds=account.frozen and account.amount - account.locked < amount,
+        ):
+            return failures
+        self.debited.add((source, currency))
+        self.add((source, currency), -amount)
+        self.add((issuer, currency), amount)
+        return []
+
     def charge_resolver(self, hold: Hold, paid: Sequence[int]) -> list[int]:
         wallet = self.transfer.signers[0][0]
         if wallet != hold.terms.resolver:
@@ -244,6 +259,7 @@ class Spending:
         debited, credited = self.account((source, currency)), self.account((target, currency))
         is_hold = self.transfer.kind == HOLD
         opens = not is_hold and target != issuer and not credited.exists
+        is_vetted = self.state.parameters.get(f"issuer_opens_{currency}")
         is_small = is_hold and sum(it[3] - reserve for it in self.legs if it[2] == currency) < 0
         if failures := codes(
             index,
@@ -252,6 +268,7 @@ class Spending:
             insufficient_funds=source != issuer and debited.amount - debited.locked < amount,
             overflow=source == issuer
             and self.supply(currency) + debited.unissued + amount >= 2**64,
+            not_opened=opens and source != issuer and is_vetted,
             below_reserve=is_small or (opens and amount < reserve),
             too_many_accounts=opens and self.opened[currency] >= self.state.max_opened,
         ):

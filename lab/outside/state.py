@@ -59,6 +59,7 @@ class State:
     def __init__(self) -> None:
         self.height = self.now = 0
         self.version = self.limit = self.honoured_until = self.max_opened = 0
+        self.parameters: dict[str, int] = {}
         self.currencies: dict[str, tuple[bytes, int]] = {}  # the issuer and the reserve
         # For an account, a wallet or a currency's supply: each height and new value.
         self.history: dict[object, list[tuple[int, Any]]] = defaultdict(list)

@@ -26,7 +26,9 @@ public class Bank {
         // A new client has not yet learned to avoid the liars.
         var options = Options.DEFAULT.withEndpoints(liars);
         try (var fresh = liars.isEmpty() ? null : new Client(new Epochs(genesis), options)) {
-          System.out.println(JSON.writeValueAsString(ending(fresh == null ? kept : fresh, question)));
+          var client = fresh == null ? kept : fresh;
+          client.showPass(System.getenv("TIDEWATER_PASS"));
+          System.out.println(JSON.writeValueAsString(ending(client, question)));
         }
       }
     }

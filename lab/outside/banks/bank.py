@@ -1,6 +1,7 @@
 """Puts questions to the Python SDK, one JSON object a line, and prints what it believes."""
 
 import json
+import os
 import sys
 import time
 from dataclasses import replace
@@ -62,4 +63,5 @@ for question in map(json.loads, sys.stdin):
     # A new client has not yet learned to avoid the liars.
     liars = [tidewater.Endpoint(it["member"], it["url"]) for it in question["liars"]]
     client = tidewater.Client(GENESIS, liars) if liars else kept
+    client.show_pass(os.environ["TIDEWATER_PASS"])
     print(json.dumps(ending(client, question)), flush=True)
