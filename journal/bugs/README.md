@@ -39,6 +39,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [ordering-25: under a light load the leader sends over three times the mean](ordering-25-the-leaders-uplink.md): **open**
 - [ordering-27: batches wait for the leader's clock](ordering-27-batches-wait-for-the-leaders-clock.md)
 - [ordering-28: a liar claims the best place, gets the lead, and drags](ordering-28-a-liar-claims-the-lead.md): **open**
+- [leaving-1: soon after an election, a planned stop of the leader costs another](leaving-1-a-planned-stop-after-an-election.md): **open**
 - [wild-10: a leader with a slow signer kept the lead](wild-10-a-slow-signer.md): **open**
 
 ## Members, keys and maintenance
@@ -371,6 +372,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [strain-1: restored folders never took up archives that were ahead only in their votes](strain-1-an-archive-ahead-only-in-votes.md)
 - [strain-2: the clean stop of a restored validator hid its last votes](strain-2-a-stop-hides-a-better-ending.md)
 - [strain-3: a late archive was never taken up, once a lagging peer had let its validator vote](strain-3-a-late-archive-after-a-vote.md)
+- [listing-1: a stop exited with 0 although the archive's copy had just failed to read back](listing-1-a-listing-vouched-for-an-unread-copy.md)
 - [tally-1: a restored data folder ignored its own archive](tally-1-a-restored-folder-ignores-its-archive.md)
 - [verdict-1: `audit --config` failed a healthy member after a kill](verdict-1-a-kill-before-the-seal-is-archived.md)
 - [verdict-3: coded reads waited 8 s for members that had died](verdict-3-coded-reads-wait-for-the-dead.md)
@@ -804,4 +806,3 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [twins-2: the twin of a payment of 5a038357 got ACSC](twins-2-an-old-payments-twin.md)
 - [elected-1: members elected a leader on an undone branch](elected-1-an-election-on-an-undone-branch.md)
 - [stepping-1: a slow member turns its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md)
-- [listing-1: a stop exited with 0 although the archive's copy had just failed to read back](listing-1-a-listing-vouched-for-an-unread-copy.md)

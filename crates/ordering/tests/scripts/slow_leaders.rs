@@ -218,9 +218,8 @@ fn l3_a_leader_whose_turn_lapses_claims_again() {
     assert!(has_led(&network));
 }
 
-/// Otherwise liars would get the lead, and so a try, more often.
-#[test]
-fn l3_a_leader_with_a_long_least_stay_keeps_the_lead_and_may_still_leave() {
+/// Its first leader was deposed, and still answers.
+fn after_an_election() -> Network {
     let mut network = Network::local(4);
     let (deposed, failed_rounds) = (network.leader(), network.failed_rounds());
     network.meddle(move |letter| {
@@ -228,6 +227,27 @@ fn l3_a_leader_with_a_long_least_stay_keeps_the_lead_and_may_still_leave() {
     });
     network.within(ms(5_000), |it| it.failed_rounds() > failed_rounds);
     network.run(ms(3_000));
+    network
+}
+
+#[test]
+fn l3_a_planned_stop_soon_after_an_election_costs_no_round() {
+    let mut network = after_an_election();
+    network.heal();
+    let (winner, failed_rounds) = (network.leader(), network.failed_rounds());
+    set_leaving(&mut network, winner, true);
+    network.within(LONGEST_LEAVING + ms(100), |it| may_leave(it, winner));
+    network.crash(winner);
+    network.run(ms(5_000));
+    expect_failure("leaving-1", "a round failed", || {
+        assert_eq!(network.failed_rounds(), failed_rounds, "a round failed");
+    });
+}
+
+/// Otherwise liars would get the lead, and so a try, more often.
+#[test]
+fn l3_a_leader_with_a_long_least_stay_keeps_the_lead_and_may_still_leave() {
+    let mut network = after_an_election();
     let winner = network.leader();
     set_leaving(&mut network, winner, true);
     network.run(LONGEST_LEAVING - ms(1));
