@@ -200,7 +200,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-32: among many heavy clients, light ones get no favour](known-32-light-clients-in-a-crowd.md)
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md): **open**
 - [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md)
-- [stepping-1: a slow member turns its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md): **open**
+- [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md): **open**
 
 ## Answers
 
@@ -806,3 +806,5 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [twins-2: the twin of a payment of 5a038357 got ACSC](twins-2-an-old-payments-twin.md)
 - [elected-1: members elected a leader on an undone branch](elected-1-an-election-on-an-undone-branch.md)
 - [stepping-1: a slow member turns its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md)
+- [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md)
+- [listing-1: a stop exited with 0 although the archive's copy had just failed to read back](listing-1-a-listing-vouched-for-an-unread-copy.md)

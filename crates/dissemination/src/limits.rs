@@ -149,6 +149,11 @@ impl Limits {
         self.config.first_capacity_bytes_per_s.min(self.rate_bytes_per_s * self.size as u64 / 2)
     }
 
+    /// Whether the load is such that a slow member gains by leaving work undone (D21, D22).
+    pub fn is_busy(&self) -> bool {
+        4 * self.carried_bytes_per_s > self.first_bytes_per_s()
+    }
+
     /// The longest time between two grants (D4).
     pub fn period(&self) -> Duration {
         self.horizon * 2 / 3

@@ -152,17 +152,13 @@ fn with_a_leader_that_splits_votes(seed: u64) -> Scenario {
 /// Without feeds (L7), about one seed in 150 fails.
 #[test]
 fn a_leader_that_hides_its_proposals_cannot_keep_a_member_from_serving_its_clients() {
-    passing(255, |seed| with_a_leader_that_splits_votes(seed + u64::from(seed >= STEPS_BACK_SEED)));
+    passing(256, with_a_leader_that_splits_votes);
 }
 
-/// The one of those 256 seeds that fails.
-const STEPS_BACK_SEED: u64 = 86;
-
+/// In this seed, and in seed 86 above, a member counts as slow under a light load (D21).
 #[test]
 fn a_member_that_steps_back_still_serves_a_fifth_of_its_clients() {
-    tidewater_testkit::expect_failure("stepping-1", "v1 served ", || {
-        passing(1, |_| with_a_leader_that_splits_votes(STEPS_BACK_SEED));
-    });
+    passing(1, |_| Scenario::wide(4, 31_000_010));
 }
 
 /// This seed draws a twin beside the liar. Its load ends before the honest two have certified the

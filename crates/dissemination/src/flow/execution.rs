@@ -73,9 +73,7 @@ impl Execution {
     /// Lets `time` pass, in which batches have waited so long at a slow member. The executor gives
     /// way quickly and gains slowly, since a burst of it would make them wait again.
     pub fn pass(&mut self, time: Duration, wait: Option<Duration>, limits: &Limits) {
-        // Under a light load, execution is not why batches wait.
-        let is_busy = 4 * limits.carried_bytes_per_s > limits.first_bytes_per_s();
-        let may_lag = is_busy && !self.is_awaited && self.lag.time < LONGEST_LOSS;
+        let may_lag = limits.is_busy() && !self.is_awaited && self.lag.time < LONGEST_LOSS;
         let wait = wait.filter(|wait| !wait.is_zero() && may_lag);
         self.gives_way = wait.is_some_and(|wait| wait > limits.bearable_wait());
         let delay = wait.map(|wait| {

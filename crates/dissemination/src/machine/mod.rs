@@ -338,10 +338,11 @@ impl Dissemination {
         self.author.checkers.delays = delays.collect();
     }
 
-    /// Whether we are slow, and have transfers under way or put execution off. Our clients are then
-    /// better served elsewhere (D21).
+    /// Whether we are slow under load, and have transfers under way or put execution off. Our clients
+    /// are then better served elsewhere (D21).
     pub fn turns_clients_away(&self) -> bool {
-        self.limits.is_slow && (!self.author.is_idle() || self.execution.delay.is_some())
+        let is_occupied = !self.author.is_idle() || self.execution.delay.is_some();
+        self.limits.is_slow && self.limits.is_busy() && is_occupied
     }
 
     /// Says when the last block came, and how soon a block could come that holds each signer's word

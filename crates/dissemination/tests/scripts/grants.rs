@@ -479,6 +479,26 @@ fn d18_a_helper_that_catches_up_need_not_execute_parcels_before_it_takes_more() 
     }
 }
 
+/// So a bank that can reach no other validator still gets through, and no liar can drop its transfers.
+#[test]
+fn d21_a_slow_member_turns_clients_away_only_under_load_and_while_it_has_a_batch_under_way() {
+    for is_busy in [false, true] {
+        let mut cluster = four();
+        offer(&mut cluster, &[1, 2, 3], if is_busy { 30 } else { 0 });
+        cluster.run(ms(200));
+        cluster.lose(|sent| sent.message.kind() == "hand-off");
+        for slow in [&[1][..], &[0], &[0]] {
+            cluster.set_slow(0, slow);
+            assert!(!cluster.turns_clients_away(0));
+            let log_length = cluster.nodes[0].log.len();
+            cluster.submit_one(0);
+            assert_eq!(cluster.turns_clients_away(0), is_busy && slow == [0]);
+            cluster.run(ms(200));
+            assert_eq!(cluster.nodes[0].log.len(), log_length + 1);
+        }
+    }
+}
+
 #[test]
 fn d22_a_slow_member_puts_execution_off_while_batches_wait_and_not_without_limit() {
     let mut cluster = four();

@@ -136,21 +136,6 @@ fn d16_an_author_whose_batches_are_ordered_late_is_given_no_parcel_unless_most_a
     }
 }
 
-/// So a bank that can reach no other validator still gets through, and no liar can drop its transfers.
-#[test]
-fn d21_a_slow_member_turns_clients_away_only_while_it_has_a_batch_under_way() {
-    let mut cluster = Cluster::new(7);
-    cluster.lose(|sent| sent.from >= 5 || sent.to >= 5 || sent.message.kind() == "hand-off");
-    for slow in [&[1][..], &[0], &[0]] {
-        cluster.set_slow(0, slow);
-        assert!(!cluster.turns_clients_away(0));
-        cluster.submit_one(0);
-        assert_eq!(cluster.turns_clients_away(0), slow == [0]);
-        cluster.run(ms(200));
-    }
-    assert_eq!((cluster.batches_by(0).len(), cluster.nodes[0].log.len()), (3, 3));
-}
-
 #[test]
 fn d17_a_peer_that_has_just_fallen_silent_is_given_no_parcel() {
     let mut cluster = Cluster::new(7);
