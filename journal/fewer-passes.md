@@ -36,7 +36,7 @@ One validator at 150,000 a second for 27 s, on a quiet EPYC with a virtio disk. 
 2. **The archive's new copy is sampled.** A2 and the scrub read it in full. It saves 500 bytes, and the XXH3 sums that compared the reads. What it gives up: a single page that the archive takes wrongly is found later, and a stop does not find it. **We took this back** after [a review](breaking-the-lagging-member.md): a clean stop tells the operator that he may wipe. So the figures here, and those from hosts, lack one read and one hash of each byte.
 3. **Signposts no longer decode each line** to learn its outcome. That was about 200 ns by the profile; we did not time it alone.
 4. **Trimming trusts the cutter's read of new state.** It saves 67 bytes.
-5. **A chunk without local room gets a hard link** in an archive on the same disk, and no copy. It saves 510 bytes of writing, and the read before the deletion is then the only one.
+5. **A chunk without local room gets a hard link** in an archive on the same disk, and no copy. It saves 510 bytes of writing, and the read before the deletion was then the only one. [We took that back too](bugs/listing-1-a-listing-vouched-for-an-unread-copy.md): a link is now also read when it is made.
 6. **The allocator keeps freed memory for 10 s.** It gave back after 1 s what each cut, 3.3 s later, needs again. That showed nothing here, and much on the hosts.
 
 The p99 of a lone validator shows no gain. On 31 hosts with a third down and one survivor at half of its CPU, one run of 30 s each:

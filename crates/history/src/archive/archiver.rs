@@ -333,9 +333,8 @@ impl Archiver {
             Task::Chunk(id) | Task::OldChunk(id) => {
                 let is_doubted = self.plan.lock().doubts.contains(&id);
                 let is_unread = history.shelf().is_read_back(id) == Some(false);
-                // One that is listed and unread is a hard link, of which no page was checked on its way.
                 let is_listed = self.is_listed(id)?;
-                let is_sound = is_listed && !is_unread && self.has_been_read(id)?;
+                let is_sound = is_listed && self.has_been_read(id)?;
                 history.standing().on_tried(id, is_sound);
                 let copied = match is_listed {
                     _ if is_sound => Ok(false),

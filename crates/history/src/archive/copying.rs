@@ -65,16 +65,15 @@ impl Copier {
     }
 
     /// Stores a chunk that the archive has never had, and reads that copy, on which a clean stop relies (A1).
-    /// One that `is_leaving` may be given a second name instead. A later step reads that in full.
+    /// One that `is_leaving` may be given a second name instead.
     pub fn new_chunk(&self, id: FileId, is_leaving: bool) -> Result<(), Failure> {
         let path = self.history.shelf().path_of(id).filter(|_| is_leaving);
         if !path.is_some_and(|it| self.archive.link(id, &it)) {
             self.put(id)?;
-            return self.check_copy(&self.archive, id).map_err(Failure::Unreadable);
         }
-        let pages = self.archive.pages(id, Caching::Bypassed);
-        let sampled = pages.sample(self.store.options().sampled_bytes);
-        sampled.and_then(|()| Chunk::open(pages)?.probe(0)).map_err(Failure::Unreadable)
+        self.check_copy(&self.archive, id).map_err(Failure::Unreadable)?;
+        self.history.shelf().on_read_back(id, Checked::LocalCopy);
+        Ok(())
     }
 
     fn put(&self, id: FileId) -> Result<(), Error> {

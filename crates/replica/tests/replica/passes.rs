@@ -260,17 +260,20 @@ fn a2_only_a_chunk_without_local_room_is_moved_and_only_to_a_marked_folder() {
 #[test]
 fn a1_no_stop_is_clean_while_a_moved_chunk_has_a_bad_page_that_no_sample_reads() {
     let history = heavy();
-    for is_spoiled in [false, true] {
+    for (is_spoiled, has_crashed) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut own = InFolders::new(&history.network, 0, true);
         let id = history.blocks.iter().find_map(|block| own.run(&history, block)).unwrap();
         let mut bytes = fs::read(own.path_of(id)).unwrap();
         bytes[HIDDEN_BYTE] ^= u8::from(is_spoiled);
         fs::write(own.path_of(id), bytes).unwrap();
-        while own.archiver.step(Duration::ZERO).unwrap() != Work::None {}
+        while own.archiver.step(Duration::ZERO).ok() != Some(Work::None) {}
         assert_eq!(fs::metadata(own.path_of(id)).unwrap().nlink(), 2);
 
+        // A crash leaves nothing of the history's memory.
+        let afresh = tidewater_history::History::beside(&own.store, Some(own.archive.clone()));
+        let chunks = if has_crashed { afresh } else { own.chunks };
         // A stop has an archiver of its own. That also spot-checks files as small as this, so a plain one stands in.
-        let next = Archiver::new(own.archive, own.chunks, own.store, u64::MAX);
+        let next = Archiver::new(own.archive, chunks, own.store, u64::MAX);
         (0..60).for_each(|second| _ = next.step(Duration::from_secs(second)));
         assert_eq!(next.is_behind(), is_spoiled);
     }
