@@ -200,7 +200,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-32: among many heavy clients, light ones get no favour](known-32-light-clients-in-a-crowd.md)
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md): **open**
 - [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md)
-- [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md): **open**
+- [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md)
 
 ## Answers
 
@@ -771,40 +771,3 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-43: the simulator counted a wait in the SDK as "busy"](known-43-a-wait-counted-as-busy.md)
 - [known-46: the only checker of holds, policies and coding was not in the repository](known-46-the-second-checker.md)
 - [strain-4: the lab's check called a handover from outside a fork](strain-4-the-labs-check-misses-a-handover.md)
-- [strain-1: restored folders never took up archives that were ahead only in their votes](strain-1-an-archive-ahead-only-in-votes.md)
-- [strain-2: the clean stop of a restored validator hid its last votes](strain-2-a-stop-hides-a-better-ending.md)
-- [strain-3: a late archive was never taken up, once a lagging peer had let its validator vote](strain-3-a-late-archive-after-a-vote.md)
-- [tally-1: a restored data folder ignored its own archive](tally-1-a-restored-folder-ignores-its-archive.md)
-- [upgrade-21: `localnet` stumbles over a recent amendment](upgrade-21-localnet-after-an-amendment.md)
-- [vetoes-2: the connector's migration was quadratic on PostgreSQL](vetoes-2-a-quadratic-migration.md)
-- [vetoes-4: the gateway read the debits for each invalid transaction](vetoes-4-a-reading-for-each-invalid-transaction.md)
-- [waits-1: SIGTERM did not end a validator whose syncs hung](waits-1-sigterm-while-syncs-hang.md)
-- [waits-2: the signer's first address hid the others](waits-2-one-timeout-for-the-signers-addresses.md)
-- [wild-1: the connector's first start emptied the bank's own tables](wild-1-a-table-is-adopted-by-its-name.md)
-- [user-1: `submit` blamed the wrong leg](user-1-legs-counted-two-ways.md)
-- [strain-4: a proof that was made at a handover never verified](strain-4-a-proof-at-a-handover.md)
-- [books-3: `cancel` denied an applied settlement](books-3-a-settlement-without-a-claim.md)
-- [books-4: `cancel` called an earlier gateway's rejection paid](books-4-an-old-gateways-rejection.md)
-- [books-8: an old order that met an open book was taken for a rejection](books-8-an-old-order-meets-an-open-book.md)
-- [books-9: a running Java outbox paid what its folder had called rejected](books-9-a-rejection-that-another-process-told.md)
-- [wild-2: the connector's feed fell behind, and its status said 200](wild-2-a-slow-feed-counted-as-healthy.md)
-- [wild-3: a follower tried every other validator before its own again](wild-3-a-follower-did-not-come-back.md)
-- [wild-4, -7, -8, -11, -12: the connector assumed too much of its way to PostgreSQL](wild-4-connections-were-taken-to-be-usable.md)
-- [wild-5, -6, -13: the connector lacked the validator's care as a process](wild-5-only-the-validator-had-a-service-s-care.md)
-- [wild-9: forked Python workers read each other's answers](wild-9-forked-workers-shared-sockets.md)
-- [books-10: two connectors with the same options paid a key twice](books-10-two-group-wallets.md)
-- [books-11: with `--horizon`, a connector paid again what its old database had paid](books-11-a-horizon-on-an-old-database.md)
-- [books-12: a running Rust outbox paid what its folder had called rejected](books-12-a-loss-that-a-copy-cannot-see.md)
-- [once-20: a connector behind PgBouncer, and calls that nobody counted](once-20-a-connector-behind-a-pooler.md)
-- [groups-1: each call reads the book of every wallet in the group](groups-1-a-read-for-each-wallet.md)
-- [books-13: a Java outbox with a horizon stopped paying](books-13-a-horizon-after-the-last-earlier-debit.md)
-- [books-14, books-15, books-16: what the attack on books left open](books-14-what-the-attack-left-open.md)
-- [books-15: the gateway rejected a copy, and then paid its twin](books-15-a-rejected-copy-and-its-twin.md)
-- [books-16: gateways without a common book both paid](books-16-gateways-without-a-common-book.md)
-- [conflict-1: an order that was told "conflict" was paid after a loss](conflict-1-a-conflict-that-a-loss-undid.md)
-- [twins-1: the gateway rejected copies of debts that were paid](twins-1-rejections-of-paid-debts.md)
-- [twins-2: the twin of a payment of 5a038357 got ACSC](twins-2-an-old-payments-twin.md)
-- [elected-1: members elected a leader on an undone branch](elected-1-an-election-on-an-undone-branch.md)
-- [stepping-1: a slow member turns its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md)
-- [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md)
-- [listing-1: a stop exited with 0 although the archive's copy had just failed to read back](listing-1-a-listing-vouched-for-an-unread-copy.md)
