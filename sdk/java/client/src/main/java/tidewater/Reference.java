@@ -60,6 +60,9 @@ public final class Reference {
 
   /** From a UETR, an invoice number or any other text, by the rule in sdk/README.md. */
   public static Reference of(String text) {
+    if (UUID.matcher(text).matches()) {
+      return new Reference(Bytes.fromHex(text.replace("-", "")));
+    }
     if (text.isEmpty()) {
       throw new IllegalArgumentException("a reference cannot be empty");
     }
@@ -76,9 +79,6 @@ public final class Reference {
     }
     if (isMisread(text)) {
       throw new IllegalArgumentException("a reference is UTF-8 that was read in another encoding");
-    }
-    if (UUID.matcher(text).matches()) {
-      return new Reference(Bytes.fromHex(text.replace("-", "")));
     }
     var encoded = new Bytes(text.getBytes(UTF_8));
     boolean isShort = encoded.size() <= SIZE;

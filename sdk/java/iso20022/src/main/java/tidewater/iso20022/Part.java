@@ -86,7 +86,9 @@ final class Part {
     Part part = this;
     for (String name : path.split("/")) {
       List<Part> found = part.all(name);
-      check(found.size() == 1, path + (found.isEmpty() ? " is missing" : " is there twice"));
+      if (found.size() != 1) {
+        throw new IllegalArgumentException(path + (found.isEmpty() ? " is missing" : " is there twice"));
+      }
       part = found.get(0);
     }
     return part;

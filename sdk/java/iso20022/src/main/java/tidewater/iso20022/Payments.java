@@ -39,15 +39,21 @@ final class Payments implements Batch.Starter<Payments.Item> {
   private final Likeness likeness;
   private final Clocks clocks;
 
-  /** A sound transaction has conditions, and an invalid one a fault. */
-  record Item(Copy copy, Conditions conditions, String fault) {
-    static Item of(Part transaction) {
+  /**
+   * A sound transaction has conditions, and an invalid one a fault.
+   *
+   * @param terms a sound one's memo, or else its ids
+   */
+  record Item(Copy copy, Bytes terms, Conditions conditions, String fault) {
+    static Item of(Part transaction, Memo memos) {
       try {
         Instruction it = Instruction.of(transaction);
         var conditions = Conditions.of(transaction, "InstdAmt", it.money(), it.creditorCurrency());
-        return new Item(Copy.of(transaction, Optional.of(it)), conditions, null);
+        Copy copy = Copy.of(transaction, Optional.of(it));
+        return new Item(copy, memos.of(copy), conditions, null);
       } catch (IllegalArgumentException error) {
-        return new Item(Copy.of(transaction, Optional.empty()), null, error.getMessage());
+        Copy copy = Copy.of(transaction, Optional.empty());
+        return new Item(copy, copy.ids().after(Bytes.EMPTY), null, error.getMessage());
       }
     }
   }
@@ -62,7 +68,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
   Payments(Bank bank, List<Part> transactions) throws IOException {
     this.bank = bank;
     this.books = new Books(bank);
-    this.items = transactions.parallelStream().map(Item::of).toList();
+    this.items = transactions.parallelStream().map(it -> Item.of(it, bank.memos())).toList();
     this.aliases = new Aliases(books, new EarlierPayments(bank, books, items.stream().map(Item::copy).toList()));
     this.marks = new Marks(bank, books);
     this.notices = new Notices(bank, books);
@@ -154,9 +160,9 @@ final class Payments implements Batch.Starter<Payments.Item> {
       notices.give();
       return attempt(item, group);
     } else if (copy.reference().isEmpty()) {
-      return rejectAside(copy, plan.refusal, group);
+      return rejectAside(item, plan.refusal, group);
     }
-    return plan.refusal != null ? reject(copy, copy.reference(), plan.refusal, until.get(), group) : pay(item, plan.legs, until.get(), group);
+    return plan.refusal != null ? reject(item, copy.reference(), plan.refusal, until.get(), group) : pay(item, plan.legs, until.get(), group);
   }
 
   private Plan planFor(Item item) throws IOException, InterruptedException {
@@ -168,7 +174,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
     Copy copy = item.copy;
     Instruction it = copy.instruction().orElseThrow();
     // An accepted loss may have freed the key for which it got AM05.
-    boolean wasRejected = bank.rejections().holdsOneOf(copy, bank.memos()) || books.search(Reference.of(asideKeyOf(copy))).isPresent();
+    boolean wasRejected = bank.rejections().holdsOneOf(copy, bank.memos()) || books.search(Reference.of(asideKeyOf(item))).isPresent();
     Optional<String> untimely = clocks.objectionTo(item.conditions);
     Agent debtor = Agent.of(copy.transaction(), "DbtrAgt");
     if (untimely.isPresent() && !wasRejected) {
@@ -199,7 +205,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
     }
     boolean isShown = bank.payer().asks(legs.get(legs.size() - 1).to());
     Optional<Details> details = isShown ? Optional.of(Details.of(copy, bank.memos())) : Optional.empty();
-    Bytes memo = bank.memos().of(copy);
+    Bytes memo = item.terms;
     Instant latest = item.conditions.latest();
     Order order = bank.payer().withClaimants(bank.payer().order(legs, reference, isShown ? details.get().after(memo) : memo, latest));
     Outbox.Started started = group.add(order, others, it -> bank.payer().sign(checked(it, until), details, latest));
@@ -209,20 +215,20 @@ final class Payments implements Batch.Starter<Payments.Item> {
       } catch (NoReceiptException.Refused refused) {
         // The ledger enters nothing for a currency that the bank has never held. Its other such reasons can be mended.
         Receipt receipt = refused.receipt().filter(it -> it.outcome() == Outcome.NO_ACCOUNT).orElseThrow(() -> refused);
-        return alone(own -> reject(copy, copy.reference(), Refusal.of(receipt), until, own)).await();
+        return alone(own -> reject(item, copy.reference(), Refusal.of(receipt), until, own)).await();
       } catch (Firms.Declined declined) {
         // An order that was signed earlier may still land, so only the note decides.
         Refusal refusal = declined.refusal.orElseThrow(() -> declined);
-        return alone(own -> reject(copy, copy.reference(), refusal, until, own)).await();
+        return alone(own -> reject(item, copy.reference(), refusal, until, own)).await();
       }
     };
   }
 
-  private Settlement reject(Copy copy, String key, Refusal refusal, Instant until, Outbox.Group group)
+  private Settlement reject(Item item, String key, Refusal refusal, Instant until, Outbox.Group group)
       throws NoReceiptException, IOException, InterruptedException {
     Reference reference = Reference.of(key);
-    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(copy, true));
-    Order note = bank.payer().note(reference, new Rejection(refusal.reason(), termsOf(copy)).memo());
+    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(item.copy, true));
+    Order note = bank.payer().note(reference, new Rejection(refusal.reason(), item.terms).memo());
     Outbox.Started started = group.add(note, others, it -> bank.payer().signAlone(checked(it, until)));
     return () -> {
       started.await();
@@ -240,22 +246,19 @@ final class Payments implements Batch.Starter<Payments.Item> {
   }
 
   /** For one that has no key of its own to use up. Its aliases must still stop a repeat with other ids. */
-  private Settlement rejectAside(Copy copy, Refusal refusal, Outbox.Group group)
+  private Settlement rejectAside(Item item, Refusal refusal, Outbox.Group group)
       throws NoReceiptException, IOException, InterruptedException {
-    String key = asideKeyOf(copy);
+    String key = asideKeyOf(item);
     Optional<Book.Found> noted = books.search(Reference.of(key));
     if (noted.isEmpty()) {
-      return reject(copy, key, refusal, notices.give(), group);
+      return reject(item, key, refusal, notices.give(), group);
     }
-    return () -> noted.get().await().record().isPresent() || marks.areNoted(copy) ? Status.rejected(refusal) : Status.pending(Refusal.MAY_REPEAT);
+    return () -> noted.get().await().record().isPresent() || marks.areNoted(item.copy) ? Status.rejected(refusal) : Status.pending(Refusal.MAY_REPEAT);
   }
 
-  private String asideKeyOf(Copy copy) {
-    return Instruction.referenceFrom(Bytes.fromText(copy.sum() + copy.ids().after(Memo.nameOf(termsOf(copy)))).sha256(), copy.hasUetr());
-  }
-
-  private Bytes termsOf(Copy copy) {
-    return copy.instruction().isPresent() ? bank.memos().of(copy) : copy.ids().after(Bytes.EMPTY);
+  private String asideKeyOf(Item item) {
+    Copy copy = item.copy;
+    return Instruction.referenceFrom(Bytes.fromText(copy.sum() + copy.ids().after(Memo.nameOf(item.terms))).sha256(), copy.hasUetr());
   }
 
   /** The status of a transaction whose key this transfer has used up. */
@@ -263,7 +266,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
     Copy copy = item.copy;
     if (use.record().isEmpty()) {
       // The loss has taken its aliases away, so a twin may have been paid since.
-      return alone(own -> rejectAside(copy, Refusal.REJECTED_BEFORE, own)).await();
+      return alone(own -> rejectAside(item, Refusal.REJECTED_BEFORE, own)).await();
     }
     LogRecord holder = use.record().get();
     Order order = holder.transfer().order();
@@ -284,7 +287,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
         return Status.pending("its UETR is paid, and it is too damaged to compare: " + item.fault);
       }
     }
-    return alone(own -> rejectAside(copy, Refusal.UETR_IN_USE, own)).await();
+    return alone(own -> rejectAside(item, Refusal.UETR_IN_USE, own)).await();
   }
 
   private Optional<Refusal> refusalNow(Item item) throws IOException, InterruptedException {
