@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.DatagramSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -90,8 +91,12 @@ class CorridorTest extends GatewayFixture {
   }
 
   private String pesosOfTheCreditorsBank() throws Exception {
-    for (JsonNode account : call(BIC, "balances", "-", "").path("balances")) {
-      if (account.path("currency").asText().equals("MXN")) {
+    return balance(BIC, "MXN");
+  }
+
+  private String balance(String bic, String currency) throws Exception {
+    for (JsonNode account : call(bic, "balances", "-", "").path("balances")) {
+      if (account.path("currency").asText().equals(currency)) {
         return account.path("amount").asText();
       }
     }
@@ -134,6 +139,18 @@ class CorridorTest extends GatewayFixture {
     assertEquals(proposal.path("details_hash").asText(), credit.path("details_hash").asText("none"));
     assertEquals(US, credit.path("sender_bic").asText());
     assertFalse(credit.toString().contains(CUSTOMER));
+  }
+
+  @Test
+  void aPriceNeverChangesTheDebitAndMustMeetTheMessagesTerms() throws Exception {
+    var before = new BigDecimal(balance(US, "USD"));
+    var all = new ArrayList<String>();
+    for (String terms : List.of("", "<XchgRate>17.05</XchgRate>", "<XchgRate>17.06</XchgRate>", "<InstdAmt Ccy='MXN'>426.26</InstdAmt>")) {
+      all.add(forTheCustomer(another()).replace("INV-42", "INV-" + all.size()).replace("<ChrgBr>", terms + "<ChrgBr>"));
+    }
+    assertEquals(List.of("ACSC NARR", "ACSC NARR", "RJCT NARR", "RJCT NARR"), run(US, all));
+    assertEquals(new BigDecimal("50.00"), before.subtract(new BigDecimal(balance(US, "USD"))));
+    assertEquals("852.50", pesosOfTheCreditorsBank());
   }
 
   @Test
