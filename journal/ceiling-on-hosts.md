@@ -11,7 +11,7 @@ One machine shares one disk and one page cache among its validators, and has no 
 3. The tunnel that gives these hosts their round trips turned out to take a third of each. So with 100 hosts of 8 vCPUs, and each validator held to 4 of them: is 300,000 a second carried then?
 4. With a third down or lying, that build was three times slower than 0ee91255. Do the fixes for that hold on hosts, and do longer runs change the figures?
 
-Every row below is **one run**, of 18 to 30 s unless it says otherwise, and P1 to P7 held in each. Each table has its own hosts, so compare only within it. [The reports](../results/many-hosts/version-4) are kept.
+Every row below is **one run**, of 18 to 30 s unless it says otherwise, and P1 to P7 held in each. Each table has its own hosts, so compare only within it. The reports are at `git show 57083689:results/many-hosts/version-4`.
 
 ## Sixteen hosts of 4 vCPUs
 

@@ -16,12 +16,12 @@ but ordering would then depend on execution. So the number of messages did not f
 
 ## Both ways
 
-100 hosts, 150,000 transfers a second, commit 3a4ac21. The loser is the code before 149b631, put back with [a patch of two lines](../results/many-hosts/execute-after-commit.patch).
+100 hosts, 150,000 transfers a second, commit 3a4ac21. The loser is the code before 149b631, put back with a patch of two lines (`git show 57083689:results/many-hosts/execute-after-commit.patch`).
 
 | | execute + sign, ms | p50 / p99 ms | cores |
 |---|--:|--:|--:|
 | before the commit, three runs | 24, 14, 13 | 675 to 726 / 957 to 1,001 | 1.55 to 1.59 |
-| after the commit, [one run](../results/many-hosts/execute-after-commit.json) | 88 | 849 / 1,092 | 1.55 |
+| after the commit, one run (`git show 57083689:results/many-hosts/execute-after-commit.json`) | 88 | 849 / 1,092 | 1.55 |
 
 The gain is about 75 ms, for no CPU that we can see. The rest of that gap is not the design's: in the loser's run, certificates waited 50 to 100 ms longer for a block.
 When liars sign false results, the fallback is often needed, and the two stages take 40 to 100 ms again.

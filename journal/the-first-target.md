@@ -19,23 +19,23 @@ The hosts are shared with others: the median one lost 3% of its CPU, and the wor
 **Hosts differ by the hour, and these were good ones.** Our last version had a p99 of 0.87 s on them, and of 1.2 s on the set before. Expect less on busier hosts.
 
 The runs are of commit 25dc094. Each has 18 to 38 s of load, of which the first 5 s are warm-up. Each row is one run unless it says otherwise, and no run is left out.
-In all of them every transfer got a receipt, and P1 to P7 held. The fixes for the outside review came later.
+In all of them every transfer got a receipt, and P1 to P7 held. The fixes for the outside review came later. The reports are at `git show 57083689:results/many-hosts`.
 
 | run | target | measured | |
 |---|---|---|---|
-| even load, runs [1](../results/many-hosts/even-1.json), [2](../results/many-hosts/even-2.json), [3](../results/many-hosts/even-3.json) | p50 ≤ 650, p99 ≤ 900 ms | p50 632, 639, 629; p99 795, 807, 783 | met |
+| even load, runs 1, 2, 3 | p50 ≤ 650, p99 ≤ 900 ms | p50 632, 639, 629; p99 795, 807, 783 | met |
 | its cost | ≤ 1.3 cores, ≤ 2 GiB | 1.35 cores, 1.2 GiB | **missed**, met |
 | from idle to the full rate: the worst of the first 5 s of those runs | p99 ≤ 1.5 s | 0.89, 0.89 and 0.86 s. The machines' memory had been used before | met |
-| [bursts](../results/many-hosts/bursts.json) of twice and three times the rate, for a second | p99 ≤ 2 s | 1.49 s, and 1.85 s in the worst second. One bank, whose host lost almost half of its CPU, had 2.8 s | met |
-| [unequal banks](../results/many-hosts/banks.json), the largest with a quarter, each sending first to its own validator | p99 ≤ 1.5 s, for the largest and the smallest too | 0.95 s; largest 0.96, smallest 0.71, worst 0.97. There were 1.8 million refusals, after which the SDK went elsewhere | met |
-| [the best-placed 33 lose power](../results/many-hosts/power-loss.json) and their network | gap ≤ 3 s; from 5 s on p99 ≤ 1.6 s; ≤ 2 s on return | gap 0.44 s, but one second had only 5,000 receipts, and transfers sent just then waited up to 4 s; then 1.48 to 1.72 s, by the second; 1.62 s on return | met; **missed** in 5 of 10 seconds; met |
-| [33 forge, and lie to clients](../results/many-hosts/forge.json) | the full rate, p99 ≤ 2.5 s | no growing backlog (147,000 a second with the onset), 1.53 s | met |
-| [33 withhold, flood, lead slowly and lie](../results/many-hosts/liars.json) | p99 ≤ 2.0 s | 1.61 s | met |
-| [1% packet loss](../results/many-hosts/loss.json) | p99 ≤ 1.1 s | 0.98 s | met |
-| [15 s without a quorum](../results/many-hosts/heal.json), then a heal | ≥ 250,000 a second until the backlog is gone | 290,000 a second on average, from 2 s after the heal; the worst second had 242,000 | met on average |
-| [250,000 a second](../results/many-hosts/rate-250000.json) | p99 ≤ 2 s | no growing backlog (246,000 a second with the onset), 1.36 s | met |
-| [200,000 a second with 33 down](../results/many-hosts/rate-200000-third-down.json) | carried, p99 ≤ 2 s | carried; 2.5 s | **missed** |
-| [all 100 change their keys](../results/many-hosts/rotate-keys.json) | gap ≤ 3 s | gap 1.2 s. Three handovers in quick succession left a backlog, and p99 was **7.7 s** | met |
+| bursts of twice and three times the rate, for a second | p99 ≤ 2 s | 1.49 s, and 1.85 s in the worst second. One bank, whose host lost almost half of its CPU, had 2.8 s | met |
+| unequal banks, the largest with a quarter, each sending first to its own validator | p99 ≤ 1.5 s, for the largest and the smallest too | 0.95 s; largest 0.96, smallest 0.71, worst 0.97. There were 1.8 million refusals, after which the SDK went elsewhere | met |
+| [the best-placed 33 lose power](../results/many-hosts/earlier/power-loss.json) and their network | gap ≤ 3 s; from 5 s on p99 ≤ 1.6 s; ≤ 2 s on return | gap 0.44 s, but one second had only 5,000 receipts, and transfers sent just then waited up to 4 s; then 1.48 to 1.72 s, by the second; 1.62 s on return | met; **missed** in 5 of 10 seconds; met |
+| 33 forge, and lie to clients | the full rate, p99 ≤ 2.5 s | no growing backlog (147,000 a second with the onset), 1.53 s | met |
+| 33 withhold, flood, lead slowly and lie | p99 ≤ 2.0 s | 1.61 s | met |
+| 1% packet loss | p99 ≤ 1.1 s | 0.98 s | met |
+| [15 s without a quorum](../results/many-hosts/earlier/heal.json), then a heal | ≥ 250,000 a second until the backlog is gone | 290,000 a second on average, from 2 s after the heal; the worst second had 242,000 | met on average |
+| 250,000 a second | p99 ≤ 2 s | no growing backlog (246,000 a second with the onset), 1.36 s | met |
+| 200,000 a second with 33 down | carried, p99 ≤ 2 s | carried; 2.5 s | **missed** |
+| all 100 change their keys | gap ≤ 3 s | gap 1.2 s. Three handovers in quick succession left a backlog, and p99 was **7.7 s** | met |
 
 ![A third of the validators lose power for 15 s, and return](../docs/images/power-loss.svg)
 
@@ -53,7 +53,7 @@ Commit 77cd891 ran in turn with 25dc094, on the same hosts and with the same eve
 
 | three runs each | p50 ms | p99 ms | cores |
 |---|---|---|---|
-| [77cd891](../results/many-hosts/77cd891) | 694, 694, 703 | 849, 867, 894 | 1.46 to 1.47 |
+| 77cd891 | 694, 694, 703 | 849, 867, 894 | 1.46 to 1.47 |
 | 25dc094 | 632, 639, 629 | 795, 807, 783 | 1.35 |
 | ratio of the medians | 0.91 | 0.92 | 0.93 |
 
@@ -79,7 +79,7 @@ Overload (`git show 57083689:results/overload/README.md`) has a page of its own.
 
 ## 300 validators
 
-[300 validators](../results/many-hosts/300-validators.json), three on each of those hosts, carried 5,000 transfers a second from 100,000 wallets. The batch interval was 2 s, and the block interval 1 s.
+[300 validators](../results/many-hosts/earlier/300-validators.json), three on each of those hosts, carried 5,000 transfers a second from 100,000 wallets. The batch interval was 2 s, and the block interval 1 s.
 We killed the leader after 25 s. A real network [may no longer set](../docs/spec/amendments.md#parameters) such long intervals.
 
 | | p50 | p99 | cores a validator |

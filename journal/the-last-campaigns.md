@@ -27,7 +27,7 @@ The reviews of [coded history](review-of-coded-history.md) and the notes on stor
 
 ## Hosts
 
-[Performance](../docs/performance.md#on-100-hosts) has the figures. A batch for every block took the median from 587 ms to 543, and CPU rose from 1.15 cores to 1.32, on other hosts and with the new index.
+The figures are at `git show 57083689:docs/performance.md`. A batch for every block took the median from 587 ms to 543, and CPU rose from 1.15 cores to 1.32, on other hosts and with the new index.
 Against 0ee91255 on the same hosts, the median and the CPU fell by 11% and 22%. That is far from twice the best public system.
 
 52f5ae93's one run at 150,000 had the worst p99: 739 ms, against 686 and 682 for 576df9c0. We do not know whether the hosts or the last fixes did that. At 300,000 the order was reversed.

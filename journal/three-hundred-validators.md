@@ -3,8 +3,8 @@
 ## The problem
 
 We ran 300 validators (39da417) on hosts of one virtual CPU, with batch and block intervals of 2,000 and 1,000 ms. Each validator got about a quarter of a core.
-The simulator had predicted a median of 3 s. Instead receipts stopped for [49 s at 5,000 transfers a second](../results/many-hosts/300-validators-5000.json),
-and for [37 s at 300 a second](../results/many-hosts/300-validators-300.json).
+The simulator had predicted a median of 3 s. Instead receipts stopped for 49 s at 5,000 transfers a second (`git show 57083689:results/many-hosts/300-validators-5000.json`),
+and for 37 s at 300 a second (`git show 57083689:results/many-hosts/300-validators-300.json`).
 
 We first suspected the many timeouts and pings. But in the second run they were under 1% of the bytes. Proposals were 518 MB for each validator, at 150 KB each.
 So each validator sent 45 MB in every election. The logs show no new leader between rounds 6 and 17.

@@ -13,7 +13,7 @@ After the first run, a third: which of history's reads, the horizon and patience
 
 ## The runs
 
-Each is one run of 18 to 40 s on 100 hosts of 4 vCPUs, with the reference round trips. P1 to P7 held in each that was checked. [The reports](../results/many-hosts/version-3) are kept.
+Each is one run of 18 to 40 s on 100 hosts of 4 vCPUs, with the reference round trips. P1 to P7 held in each that was checked. The reports are at `git show 57083689:results/many-hosts/version-3`.
 Other tenants took over a core from about a tenth of the hosts, which is most of every p99 here. **The two sets ran on different hosts, and nothing was repeated, so differences of a tenth mean nothing.**
 
 | set | build | batches every | p50 / p99 ms | cores | refusals |

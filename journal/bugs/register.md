@@ -42,13 +42,13 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 
 ## Open: 300 validators on starved hosts stopped giving receipts
 
-- **Symptom:** 300 validators with about a quarter of a core each gave no receipt for [49 s at 5,000 transfers a second](../../results/many-hosts/300-validators-5000.json),
-  and for [37 s at 300 a second](../../results/many-hosts/300-validators-300.json). Both runs, at 39da417, broke P6. About ten elections failed in a row.
+- **Symptom:** 300 validators with about a quarter of a core each gave no receipt for 49 s at 5,000 transfers a second (`git show 57083689:results/many-hosts/300-validators-5000.json`),
+  and for 37 s at 300 a second (`git show 57083689:results/many-hosts/300-validators-300.json`). Both runs, at 39da417, broke P6. About ten elections failed in a row.
 - **Cause:** the election's window followed the pings, which do not show how long candidates take to send. It closed before they had arrived, so the vote split.
   Each validator also sent its own full candidate to all: 45 MB in one election.
 - **Reproduce:** `a_network_with_long_intervals_and_slow_links_replaces_a_dead_leader` in the simulator's tests had a gap of 33 s.
 - **Mended so far:** the window is at least the batch interval, and only about 16 candidates carry certificates (L5). With 300 simulated validators on slow links, a dead leader now costs 3.6 s.
-  With [300 real ones](../../results/many-hosts/300-validators.json), which had 1.3 vCPUs each, it costs 2.6 s.
+  With [300 real ones](../../results/many-hosts/earlier/300-validators.json), which had 1.3 vCPUs each, it costs 2.6 s.
 - **Still open:** we have not run on such small real hosts again. [Simulated ones](campaign-4-older-failures.md#tried-again-at-c98d9fb) recover with one core, and break P6 with half a core.
   If no host can send a leader's blocks as fast as genesis asks, gaps of about 30 s remain.
   The real hosts may have been that slow. [The journal](../three-hundred-validators.md) has the figures.
