@@ -113,11 +113,18 @@ class Bank:
         self.address, self.payee, self.stranger = (
             self.network.run(f"wallet new {it}")["wallet"] for it in files
         )
-        for address in [self.address, self.payee]:
-            self.fund(address)
+        # The first two gateways pay only through a provider. This one has a rate of 1.
+        self.currency, self.last_payer = "USD", self.address
+        if self.kind == "gateway":
+            self.currency, self.last_payer = "MXN", self.network.run("wallet new fx.key")["wallet"]
+            self.fund(self.last_payer, "USD")
+            self.fund(self.last_payer, "MXN")
+        self.fund(self.address, "USD")
+        self.fund(self.payee, self.currency)
 
-    def fund(self, address: str) -> None:
-        self.network.run(f"send --from {wallet('issuer')} --to {address} --amount 5000")
+    def fund(self, address: str, currency: str) -> None:
+        issuer = wallet("issuer" if currency == "USD" else "mxn-issuer")
+        self.network.run(f"send --from {issuer} --to {address} --amount 5000 --currency {currency}")
 
     def next_batch(self) -> list[Payment]:
         number = len(self.batches)
@@ -177,7 +184,7 @@ class Bank:
 
     def with_gateway(self, release: Release, outbox: str, batch: list[Payment]) -> Answers:
         gateway = release.folder / "sdk/java/iso20022"
-        sample = (gateway / "pacs.008.xml").read_text().replace("MXN", "USD")
+        sample = (gateway / "pacs.008.xml").read_text()
         head, one, tail = re.split("(<CdtTrfTxInf>.*</CdtTrfTxInf>)", sample, flags=re.DOTALL)
         message = head.replace("<NbOfTxs>1", f"<NbOfTxs>{len(batch)}")
         for it in batch:
@@ -186,6 +193,7 @@ class Bank:
             message += re.sub("<UETR>[^<]*", f"<UETR>{it.reference}", text)
         settings = (gateway / "gateway.properties").read_text()
         settings += f"outbox = {outbox}\nkey = {self.key}\n"
+        settings += "provider.key = fx.key\nprovider.rate = 1\n"
         settings += f"bank.BANKMXMMXXX = {self.payee}\nbank.NEWBMXMMXXX = {self.stranger}\n"
         files = [self.network.folder / f"{outbox}.{it}" for it in ["properties", "xml"]]
         for path, text in zip(files, [settings, message + tail], strict=True):
@@ -254,7 +262,7 @@ class Bank:
 
     def take_over(self, new: Release) -> None:
         """The stranger gets an account first, so that a forgotten rejection would be paid."""
-        self.fund(self.stranger)
+        self.fund(self.stranger, self.currency)
         size = 1 if self.kind == "pay-file" else 10
         batches = [
             sum(self.batches[it : it + size], []) for it in range(0, len(self.batches), size)
@@ -271,7 +279,7 @@ class Bank:
             (leg, it["position"])
             for it in log
             for leg in it["transfer"]["action"].get("legs", [])
-            if it["outcome"] == "applied" and leg["from"] == self.address != leg["to"]
+            if it["outcome"] == "applied" and leg["from"] == self.last_payer != leg["to"]
         )
         debits = [((leg["to"], int(leg["amount"])), position) for leg, position in legs]
         counts = Counter(terms for terms, _ in debits)
