@@ -4,8 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
@@ -25,6 +25,9 @@ use crate::output::{self, Ending, Output};
 const PIN_VARIABLE: &str = "TIDEWATER_PKCS11_PIN";
 /// Callers give up after 30 s, and may kill only the shell above this process. It must not keep its turn then.
 const TIMEOUT: Duration = Duration::from_secs(35);
+
+/// Since when it has been waiting for the token, or for its turn.
+static WAITING_SINCE: Mutex<Option<Instant>> = Mutex::new(None);
 
 #[derive(Args)]
 pub struct Pkcs11 {
@@ -50,6 +53,7 @@ pub struct Pkcs11 {
 
 impl Pkcs11 {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
+        std::thread::spawn(end_if_the_token_hangs);
         let class =
             if self.public_key { ObjectClass::PUBLIC_KEY } else { ObjectClass::PRIVATE_KEY };
         let (session, key) = self.in_turn(|| {
@@ -82,17 +86,13 @@ impl Pkcs11 {
         Ok(Ending::Success)
     }
 
-    /// Ends the process if the token hangs.
     fn in_turn<T>(&self, work: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let (_working, ended) = mpsc::sync_channel::<()>(0);
-        std::thread::spawn(move || {
-            if ended.recv_timeout(TIMEOUT) == Err(RecvTimeoutError::Timeout) {
-                output::note("the token does not answer\n");
-                std::process::exit(1);
-            }
-        });
+        let note = |since| *WAITING_SINCE.lock().expect("nothing panics with it") = since;
+        note(Some(Instant::now()));
         let _turn = self.await_turn();
-        work()
+        let result = work();
+        note(None);
+        result
     }
 
     /// Some tokens fail under two logins at once. Where no file can be locked, it goes ahead.
@@ -132,6 +132,15 @@ impl Pkcs11 {
             }
         }
     }
+}
+
+fn end_if_the_token_hangs() {
+    let since = || *WAITING_SINCE.lock().expect("nothing panics with it");
+    while since().is_none_or(|it| it.elapsed() < TIMEOUT) {
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    output::note("the token does not answer\n");
+    std::process::exit(1);
 }
 
 /// A token locks after a few wrong PINs, and callers ask again and again. So each is tried only once.
