@@ -32,8 +32,9 @@ pub enum Halt {
 impl Store {
     /// Fails while the feed is halted. Another copy's sidecar may put a lost call back.
     pub(crate) async fn check_halt(&self) -> Result<(), FeedError> {
+        // For `EXISTS`, PostgreSQL may keep a plan that reads all watched wallets.
         let select = query_as(
-            "SELECT CASE WHEN NOT EXISTS (SELECT 1 FROM watched WHERE wallet = lost_call) THEN lost_from END, \
+            "SELECT CASE WHEN (SELECT 1 FROM watched WHERE wallet = lost_call) IS NULL THEN lost_from END, \
             (SELECT min(wallet) FROM unproven) FROM feed GROUP BY only_row",
         );
         let row: (Option<i64>, Option<String>) = select.fetch_one(&self.readers).in_time().await?;

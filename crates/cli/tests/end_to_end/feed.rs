@@ -631,13 +631,15 @@ fn a_search_by_reference_looks_into_every_span() {
 
 /// PostgreSQL keeps the plan of a statement that has run often, also from when the tables were empty.
 #[test]
-fn no_call_reads_all_movements_once_they_have_grown() {
+fn no_call_reads_all_movements_or_wallets_once_they_have_grown() {
     let (folder, postgres) = (Folder::new(), Postgres::start());
     let _localnet = folder.localnet(1);
     let options = format!("--database {} --database-connections 1", postgres.url);
     let connector = watching_bob(&folder, &options);
     wait_for(&connector, &["25.00"]);
-    postgres.ask("ALTER TABLE movements SET (autovacuum_enabled = off)");
+    for table in ["movements", "watched", "feed"] {
+        postgres.ask(&format!("ALTER TABLE {table} SET (autovacuum_enabled = off)"));
+    }
     let wallet = format!("wallet={}", folder.wallet(BOB).id());
     let queries = [
         "reference=NONE&after=-99999",
@@ -649,12 +651,13 @@ fn no_call_reads_all_movements_once_they_have_grown() {
     postgres.ask(
         "INSERT INTO movements SELECT -n, 'w', n, '', n / 10000 FROM generate_series(1, 50000) AS n",
     );
+    postgres.ask("INSERT INTO watched SELECT -n, n, 0 FROM generate_series(1, 50000) AS n");
     ask();
     drop(connector);
     let sessions = "SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE '% #%'";
     eventually("it has reported", || postgres.ask(sessions) == "0\n");
     let read = postgres
-        .ask("SELECT sum(idx_tup_read) FROM pg_stat_user_indexes WHERE relname = 'movements'");
+        .ask("SELECT sum(idx_tup_read) FROM pg_stat_user_indexes WHERE relname IN ('movements', 'watched')");
     assert!(read.trim().parse::<u64>().unwrap() < 50_000, "{read}");
 }
 
