@@ -49,6 +49,8 @@ Read these twelve first. Each is listed again under its subject.
 - [What chunks, early archiving and the signer cost together](cost-of-losing-nothing.md)
 - [What the fixes after b1e7e849 cost](cost-of-paying-once.md)
 - [The speed of each interface](speed-of-each-interface.md)
+- [The last gaps before release 0.1: PostgreSQL, an outside signer and the gateway](last-gaps.md)
+- [Figures of earlier builds](figures-of-earlier-builds.md)
 
 ## Dissemination
 
