@@ -132,6 +132,7 @@ fn configs() -> Vec<Config> {
         listener,
         congestion_control: None,
         poll_gaps: [Duration::ZERO; 3],
+        batch_threads: std::num::NonZeroUsize::MIN,
     };
     (0..).zip(listeners).map(config).collect()
 }

@@ -115,5 +115,6 @@ fn config(me: u8, hosts: &[String; 2]) -> Config {
         listener: TcpListener::bind(address(me.into())).unwrap(),
         congestion_control: Some("bbr".into()),
         poll_gaps: [Duration::ZERO; 3],
+        batch_threads: std::num::NonZeroUsize::MIN,
     }
 }

@@ -1,6 +1,7 @@
 //! What the links need to know.
 
 use std::net::TcpListener;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use tidewater_protocol::{Digest, Epochs, SignerSet, ValidatorIndex};
@@ -21,6 +22,8 @@ pub struct Config {
     /// The least time between two looks at each lane's sockets, in the order of `Lane::ALL`. A frame
     /// may wait this long to be read, and in return one wake-up serves many frames.
     pub poll_gaps: [Duration; 3],
+    /// Among how many threads the peers' batch lanes are divided.
+    pub batch_threads: NonZeroUsize,
 }
 
 /// Who is connected in one epoch, and under which index.

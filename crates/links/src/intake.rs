@@ -33,7 +33,7 @@ pub trait Receiver: Send + Sync + 'static {
     /// [long mute](crate::Links::mute) would spare the network the rest.
     fn on_opening(&self, epoch: Epoch, from: ValidatorIndex, lane: Lane, opening: &[u8]);
 
-    /// Called once on each lane's thread, as it starts.
+    /// Called once on each of a lane's threads, as it starts.
     fn on_thread_start(&self, _lane: Lane) {}
 
     /// A lane's thread has delivered all that it has for now. To wake another thread here, and

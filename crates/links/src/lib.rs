@@ -1,7 +1,7 @@
 //! Links between validators: opaque frames over mutually authenticated TLS 1.3.
 //!
 //! Each pair of validators shares one TCP connection per [`Lane`], dialled by the one whose key is
-//! older. Each lane has a thread of its own, so a vote never waits behind a batch and serving a
+//! older. Each lane has threads of its own, so a vote never waits behind a batch and serving a
 //! peer that lags never delays live traffic.
 //!
 //! # Guarantees

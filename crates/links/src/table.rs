@@ -101,8 +101,8 @@ pub(crate) struct TableMaker {
     pub(crate) process: u64,
     /// See [`crate::stray`].
     pub(crate) is_yielding: watch::Sender<bool>,
-    /// In the order of `Lane::ALL`.
-    pub(crate) lanes: Vec<Handle>,
+    /// Each lane's threads, in the order of `Lane::ALL`.
+    pub(crate) lanes: [Vec<Handle>; 3],
     /// In the same order.
     pub(crate) lookups: [Lookups; 3],
 }
@@ -165,7 +165,8 @@ impl TableMaker {
     fn connect(&self, peer: &Peer, links: PeerLinks) -> Arc<PeerSlot> {
         let (peer, links) = (Arc::new(RwLock::new(peer.clone())), Arc::new(links));
         let mut entry = PeerSlot { peer, links, inlets: Vec::new(), tasks: Vec::new() };
-        for (lane, runtime) in Lane::ALL.into_iter().zip(&self.lanes) {
+        for (lane, threads) in Lane::ALL.into_iter().zip(&self.lanes) {
+            let runtime = &threads[entry.links.id().as_usize() % threads.len()];
             let dialer = Dialer {
                 peer: entry.links.clone(),
                 lane,

@@ -95,7 +95,7 @@ impl Node {
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
         let rosters = Rosters::new(&identity.genesis, &config.peers);
         let roster = rosters.make(&seat, &[], &memory.sizes);
-        let links = threads::connect(roster, &config.peers, ports.peers, decoder)?;
+        let links = threads::connect(roster, &config.peers, ports.peers, &memory.sizes, decoder)?;
         let parts = Arc::new(Parts {
             admission: AdmissionDriver::new(&memory, &queries, &mailboxes, &metrics, newest),
             identity,
@@ -231,7 +231,7 @@ fn spawn_disk_threads(
     config: &NodeConfig,
 ) -> Result<(), NodeError> {
     group.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
-    group.spawn_at(Priority::Bulk, "log", |parts| threads::write_log(parts, writer))?;
+    group.spawn("log", |parts| threads::write_log(parts, writer))?;
     let (line, ready) = std::sync::mpsc::sync_channel(Prepared::AT_ONCE - 1);
     for line in std::iter::repeat_n(Arc::new(Mutex::new(line)), Prepared::AT_ONCE) {
         group.spawn("prepare", move |parts| threads::prepare(parts, &line))?;

@@ -8,9 +8,10 @@ use rustix::time::{ClockId, clock_gettime};
 /// How much lower a thread's priority is than the process's, as Linux's niceness.
 #[derive(Clone, Copy, Debug)]
 pub enum Priority {
-    /// The short steps that every transfer waits for, and execution.
+    /// The short steps that every transfer waits for, and the long ones that have a single thread:
+    /// the log and execution.
     Prompt = 0,
-    /// Work that takes milliseconds: checks, moving and storing batches, and reads. It is only a
+    /// Work that takes milliseconds: checks, moving batches, and reads. It is only a
     /// little lower, since such a thread may hold a lock that a prompt one needs.
     Bulk = 3,
     /// Work that no transfer waits for.

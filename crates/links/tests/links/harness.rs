@@ -1,10 +1,11 @@
 //! Links on loopback, and a relay between them that a test can freeze.
 
+use std::collections::HashSet;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::thread;
+use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -28,11 +29,14 @@ pub struct Mailbox {
     /// Each with how many deliveries were waiting when it came.
     pub openings: Mutex<Vec<(usize, Vec<u8>)>>,
     pub connections: Mutex<Vec<ValidatorIndex>>,
+    /// The threads that have delivered each lane.
+    pub threads: Mutex<[HashSet<ThreadId>; 3]>,
     pub epochs: Mutex<Option<Epochs>>,
 }
 
 impl Receiver for Mailbox {
     fn on_delivery(&self, delivery: Delivery) {
+        self.threads.lock()[delivery.lane as usize].insert(thread::current().id());
         self.deliveries.lock().push(delivery);
     }
 
@@ -124,6 +128,7 @@ pub fn configs<const N: usize>() -> [Config; N] {
             listener,
             congestion_control: None,
             poll_gaps: [Duration::from_micros(200); 3],
+            batch_threads: 2.try_into().unwrap(),
         }
     })
 }

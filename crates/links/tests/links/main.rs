@@ -37,6 +37,16 @@ fn a_broadcast_reaches_everyone_else() {
 }
 
 #[test]
+fn only_the_batch_lanes_are_divided_among_threads() {
+    let members = connect(configs::<4>());
+    for (member, lane) in members[1..].iter().flat_map(|it| Lane::ALL.map(|lane| (it, lane))) {
+        assert!(member.send(0, lane, b"frame"));
+    }
+    members[0].receive(9);
+    assert_eq!(members[0].mailbox.threads.lock().each_ref().map(|it| it.len()), [1, 2, 1]);
+}
+
+#[test]
 fn a_flooder_is_pushed_back_and_delays_no_other_peer_or_lane() {
     let [flooder, honest, target] = connect(configs());
     let batch = vec![0; 100_000];

@@ -200,16 +200,18 @@ fn peers_bytes(sizes: &Sizes, configuration: &Configuration) -> u64 {
         let (largest_bytes, intake_bytes) =
             (lane.max_message_bytes() as u64, limits.intake_bytes as u64);
         // Only a few of the repair lane's largest frames are decoded at once.
-        let decoded_liars = match lane {
-            Lane::Repair => liars.min(MAX_OUTSIZE_REPAIRS as u64),
-            Lane::Control | Lane::Batches => liars,
+        let (decoded_liars, threads) = match lane {
+            Lane::Repair => (liars.min(MAX_OUTSIZE_REPAIRS as u64), 1),
+            Lane::Batches => (liars, sizes.batch_threads.get() as u64),
+            Lane::Control => (liars, 1),
         };
         let (usual_bytes, most_bytes) =
             (frame_bytes.max(intake_bytes), largest_bytes.max(intake_bytes));
         let decoded = |bytes| Message::most_decoded_bytes(lane, bytes);
-        // The lane's thread holds one frame beside what it decodes to, and a list while that grows.
+        // Each thread holds one frame beside what it decodes to, and a list while that grows.
         peers * (LINK_BYTES + limits.outbox_bytes as u64 + frame_bytes)
-            + decoded((peers - liars) * usual_bytes + decoded_liars * most_bytes + largest_bytes)
+            + decoded((peers - liars) * usual_bytes + decoded_liars * most_bytes)
+            + decoded(threads * largest_bytes)
             + (liars - decoded_liars) * most_bytes.max(decoded(intake_bytes))
     };
     Lane::ALL.into_iter().map(lane_bytes).sum()

@@ -1,5 +1,7 @@
 //! The limits that depend on how much memory there is.
 
+use std::num::NonZeroUsize;
+
 use tidewater_admission::Limits;
 use tidewater_protocol::{Configuration, Lane};
 use tidewater_validator::DisseminationConfig;
@@ -14,6 +16,9 @@ const CACHE_BYTES: usize = 1024 * MIB;
 /// What the caches of one host's validators may take together. The more validators share a host,
 /// the less traffic it carries, and the less each needs.
 const HOST_CACHE_BYTES: usize = 2048 * MIB;
+/// Batches are received on a thread for each core, up to this many. The kernel shares busy cores out
+/// by thread, so a single one got too little on a starved host (`journal/a-starved-members-intake.md`).
+const MOST_BATCH_THREADS: usize = 4;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Sizes {
@@ -22,6 +27,7 @@ pub(crate) struct Sizes {
     pub(crate) dissemination: DisseminationConfig,
     /// For each peer, in the order of `Lane::ALL`.
     pub(crate) lanes: [LaneSizes; 3],
+    pub(crate) batch_threads: NonZeroUsize,
     pub(crate) admission: Limits,
     pub(crate) client_connections: usize,
 }
@@ -40,8 +46,8 @@ impl Sizes {
         let sharers = config.resources.validators_on_machine.max(1);
         let cache_bytes = (HOST_CACHE_BYTES / sharers).clamp(CACHE_BYTES / 32, CACHE_BYTES);
         let Limits { queue_bytes, waiting_transfers, group_transfers } = Limits::default();
-        let mut dissemination =
-            DisseminationConfig::default().for_cores(config.resources.planned_cores());
+        let cores = config.resources.planned_cores();
+        let mut dissemination = DisseminationConfig::default().for_cores(cores);
         for limit_bytes in dissemination.memory_limits() {
             *limit_bytes = cut(*limit_bytes as usize) as u64;
         }
@@ -49,6 +55,8 @@ impl Sizes {
             cache_bytes: (cache_bytes as f64 * generosity) as usize,
             dissemination,
             lanes: Lane::ALL.map(|lane| LaneSizes::new(lane, configuration, cut)),
+            batch_threads: NonZeroUsize::new(MOST_BATCH_THREADS.min(cores as usize))
+                .unwrap_or(NonZeroUsize::MIN),
             admission: Limits {
                 queue_bytes: cut(queue_bytes),
                 waiting_transfers: cut(waiting_transfers),

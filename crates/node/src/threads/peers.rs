@@ -11,6 +11,7 @@ use tidewater_validator::{Input, Message};
 use super::gathering;
 use crate::identity::Seat;
 use crate::mailboxes::{Arrival, Mailboxes};
+use crate::memory::Sizes;
 use crate::metrics::Metrics;
 use crate::parts::Parts;
 use crate::peers::chain_tag::ChainTag;
@@ -25,6 +26,7 @@ pub(crate) fn connect(
     roster: Roster,
     settings: &PeersConfig,
     listener: TcpListener,
+    sizes: &Sizes,
     decoder: Decoder,
 ) -> Result<Links, NodeError> {
     *decoder.mailboxes.chain_tag.write() = ChainTag::of(&roster.epochs);
@@ -36,6 +38,7 @@ pub(crate) fn connect(
         listener,
         congestion_control: Some(settings.congestion_control.clone()).filter(|it| !it.is_empty()),
         poll_gaps: gathering::poll_gaps(&committee),
+        batch_threads: sizes.batch_threads,
     };
     Ok(Links::start(config, Arc::new(decoder))?)
 }

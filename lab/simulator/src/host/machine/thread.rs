@@ -65,11 +65,9 @@ impl Thread {
     /// Follows from the niceness that the node gives the thread.
     pub fn weight(self) -> f64 {
         let priority = match self {
-            Self::Worker(_)
-            | Self::Link(Lane::Batches)
-            | Self::Log
-            | Self::Serve
-            | Self::Chunker => Priority::Bulk,
+            Self::Worker(_) | Self::Link(Lane::Batches) | Self::Serve | Self::Chunker => {
+                Priority::Bulk
+            }
             Self::Keeper => Priority::Upkeep,
             _ => Priority::Prompt,
         };
