@@ -46,7 +46,7 @@ struct Account {
     /// Batches dated before this do not count towards the cap by date.
     connected_at: Timestamp,
     banned_until: Uptime,
-    /// When its last push came, and how long that, or the bunch that it came in, had waited on its way.
+    /// When its last push came, and how long that had waited on its way.
     last_push: (Uptime, Duration),
     /// The least age at which a push has come. It holds the difference between our clocks.
     least_age: Duration,
@@ -131,11 +131,7 @@ impl Intake {
         *least_age = age.min(*least_age);
         // An older one is a copy that we have asked for (D10).
         if *last_date < header.not_before {
-            // A lane that lags is read to its end in each turn, so the last of a bunch is always fresh.
-            let is_bunched = 2 * step.now.since(last_push.0) < header.not_before.since(*last_date);
-            let before =
-                if is_bunched { last_push.1.min(step.limits.horizon) } else { Duration::ZERO };
-            *last_push = (step.now, age.saturating_sub(round_trip.max(*least_age)).max(before));
+            *last_push = (step.now, age.saturating_sub(round_trip.max(*least_age)));
         }
     }
 

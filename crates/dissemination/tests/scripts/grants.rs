@@ -158,27 +158,6 @@ fn d2_a_push_is_late_only_if_its_author_has_been_quicker() {
     }
 }
 
-/// So they come from lanes that are read in turn, each to its end.
-#[test]
-fn d2_pushes_that_come_in_a_bunch_are_as_late_as_the_first() {
-    let mut cluster = four();
-    cluster.lose(|_| true);
-    let mut wait_after = |ages_ms: &[u64], gap_ms| {
-        for _ in 0..4_000 / gap_ms {
-            cluster.wait(ms(gap_ms));
-            for (author, &age_ms) in ages_ms.iter().flat_map(|age| [(1, age), (2, age)]) {
-                let transfers = cluster.transfers(1, 500);
-                let batch = cluster.network.batch(author, cluster.now - ms(age_ms), &transfers);
-                cluster.deliver(author, 0, Message::Push(batch));
-            }
-        }
-        cluster.status(0).wait
-    };
-    assert_eq!(wait_after(&[0], 200), ms(0));
-    assert!(wait_after(&[600, 400, 200, 0], 800) > ms(500));
-    assert!(wait_after(&[0], 200) < ms(10));
-}
-
 #[test]
 fn d2_liars_and_one_slow_author_do_not_make_work_seem_to_wait() {
     for (late_authors, is_late) in [(4, false), (6, true)] {
