@@ -231,7 +231,8 @@ fn spawn_disk_threads(
     config: &NodeConfig,
 ) -> Result<(), NodeError> {
     group.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
-    group.spawn("log", |parts| threads::write_log(parts, writer))?;
+    let cores = config.resources.planned_cores();
+    group.spawn_at(Priority::of_log(cores), "log", |parts| threads::write_log(parts, writer))?;
     let (line, ready) = std::sync::mpsc::sync_channel(Prepared::AT_ONCE - 1);
     for line in std::iter::repeat_n(Arc::new(Mutex::new(line)), Prepared::AT_ONCE) {
         group.spawn("prepare", move |parts| threads::prepare(parts, &line))?;
@@ -256,7 +257,6 @@ fn spawn_disk_threads(
         group.spawn_at(Priority::Upkeep, "archive", move |parts| threads::archive(parts, began))?;
     }
     group.spawn_at(Priority::Upkeep, "signposts", threads::put_up_signposts)?;
-    let cores = config.resources.planned_cores();
     group.spawn_at(Priority::Bulk, "serve", move |parts| threads::serve(parts, cores))?;
     Ok(())
 }

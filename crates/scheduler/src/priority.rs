@@ -8,10 +8,9 @@ use rustix::time::{ClockId, clock_gettime};
 /// How much lower a thread's priority is than the process's, as Linux's niceness.
 #[derive(Clone, Copy, Debug)]
 pub enum Priority {
-    /// The short steps that every transfer waits for, and the long ones that have a single thread:
-    /// the log and execution.
+    /// The short steps that every transfer waits for, and execution.
     Prompt = 0,
-    /// Work that takes milliseconds: checks, moving batches, and reads. It is only a
+    /// Work that takes milliseconds: checks, moving and storing batches, and reads. It is only a
     /// little lower, since such a thread may hold a lock that a prompt one needs.
     Bulk = 3,
     /// Work that no transfer waits for.
@@ -19,6 +18,11 @@ pub enum Priority {
 }
 
 impl Priority {
+    /// The log has one thread. With several cores it must keep up with several that receive batches.
+    pub fn of_log(cores: f64) -> Self {
+        if cores >= 2.0 { Self::Prompt } else { Self::Bulk }
+    }
+
     /// Lowers the calling thread, and those that it starts. If the system refuses, it stays as it is.
     pub fn assume(self) {
         // Elsewhere niceness belongs to the whole process.

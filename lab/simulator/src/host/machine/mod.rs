@@ -80,7 +80,7 @@ impl Machine {
     ) -> Option<Self> {
         let cores = world.scenario.hardware.cores?;
         let workers = Workers::new(cores);
-        let weights = Thread::all(workers.count()).map(|(thread, _)| thread.weight());
+        let weights = Thread::all(workers.count()).map(|(thread, _)| thread.weight(cores));
         Some(Self {
             id,
             committee,

@@ -63,11 +63,12 @@ impl Thread {
     }
 
     /// Follows from the niceness that the node gives the thread.
-    pub fn weight(self) -> f64 {
+    pub fn weight(self, cores: usize) -> f64 {
         let priority = match self {
             Self::Worker(_) | Self::Link(Lane::Batches) | Self::Serve | Self::Chunker => {
                 Priority::Bulk
             }
+            Self::Log => Priority::of_log(cores as f64),
             Self::Keeper => Priority::Upkeep,
             _ => Priority::Prompt,
         };
