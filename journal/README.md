@@ -91,6 +91,7 @@ Read these twelve first. Each is listed again under its subject.
 - [A slow member steps back](stepping-back.md)
 - [What a slow member fetches and serves](a-slow-member-fetches-and-serves.md), built and not merged
 - [What a quorum needs of a slow member](a-needed-member.md)
+- [A starved member's intake](a-starved-members-intake.md)
 - [Trying to break the lagging member, and the fewer passes](breaking-the-lagging-member.md)
 
 ## Ordering and leaders

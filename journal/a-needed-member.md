@@ -98,7 +98,7 @@ Calm waits in seed 700, as p50 / p99 in ms, before and now: `hosts-even` 526 / 6
 
 On the first 100, the slow hosts were no longer the limit: they fetched nothing after second 9, and their lag shrank again.
 On the others, a survivor had 0.84 cores for its validator. It was most often the last to get a push, and the last came 1.0 s late, yet it measured a wait of 0.12 s.
-We suspect that only some of its links lag, which the lateness of half of the authors does not show. We did not trace it.
+We suspected that only some of its links lag. [The cause](a-starved-members-intake.md) was the one thread that read them all.
  **No real run has met the target.** [Where the time goes](where-the-time-goes.md) has later runs.
 
 ## What we got wrong
