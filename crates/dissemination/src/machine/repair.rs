@@ -37,7 +37,8 @@ impl Dissemination {
 
     /// Says whether too few members have executed our last blocks to sign their receipts (D14).
     pub fn set_short_of_signers(&mut self, is_short: bool) {
-        self.server.is_awaited = is_short;
+        // One that is far behind gets no shares for its old blocks, and learns nothing from that.
+        self.server.is_awaited = is_short && !self.execution.is_far_behind();
     }
 
     /// Ends the search for committed batches that the disk turns out to have.

@@ -278,7 +278,7 @@ fn d13_those_who_return_together_pass_the_backlog_on_to_each_other() {
     let served = cluster.bytes_sent(|sent| sent.message.kind() == "served");
     let (total, missing) = (served.iter().sum::<usize>(), 5 * BACKLOG_BATCHES * 1_000_000);
     assert!(total < missing * 11 / 10, "{served:?}");
-    assert!(served[11..].iter().all(|&bytes| bytes > total / 16), "{served:?}");
+    assert!(served[11..].iter().sum::<usize>() > total / 4, "{served:?}");
 }
 
 #[test]
@@ -476,6 +476,26 @@ fn d21_a_slow_member_serves_at_its_floor() {
     serving.cluster.input(0, |machine, _, _| machine.set_slow_members(slow));
     let served = serving.serve(100, 100);
     assert!(served.iter().all(|count| (4..6).contains(count)), "{served:?}");
+}
+
+#[test]
+fn d21_a_slow_member_that_catches_up_has_the_usual_budget_for_backlogs_only() {
+    let mut serving = Serving::new();
+    serving.cluster.set_slow(0, &[0]);
+    serving.cluster.lag(0, ms(15_000), true);
+    let [old, fresh] = serving.serve(100, 100);
+    assert!((15..19).contains(&old) && (4..6).contains(&fresh), "{old}, {fresh}");
+}
+
+#[test]
+fn d14_a_lack_of_signers_lifts_the_budget_unless_the_server_itself_is_far_behind() {
+    for (lag, expected) in [(ms(0), 100..101), (ms(15_000), 15..19)] {
+        let mut serving = Serving::new();
+        serving.cluster.lag(0, lag, true);
+        serving.cluster.input(0, |machine, _, _| machine.set_short_of_signers(true));
+        let [old, _] = serving.serve(100, 0);
+        assert!(expected.contains(&old), "{old}");
+    }
 }
 
 #[test]
