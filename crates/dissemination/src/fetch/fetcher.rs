@@ -1,5 +1,5 @@
-//! Asks for missing batches: those that we relay and then the oldest first, within a budget, and one
-//! peer at a time unless that keeps failing (D12, D13).
+//! Asks for missing batches: oldest first, within a budget, and one peer at a time unless that
+//! keeps failing (D12, D13).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,8 +26,6 @@ const MAX_HEDGED: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
-    /// Others that catch up will ask us for it.
-    Relayed,
     /// Execution needs it.
     Committed,
     /// A proposal names it.
@@ -48,8 +46,6 @@ struct Want {
     /// Whether its block was old when we learnt of it. Its date proves nothing, since a liar can
     /// have its own batch ordered late.
     is_backlog: bool,
-    /// See [`Ordered::relay`].
-    relay: Option<ValidatorIndex>,
 }
 
 #[derive(Clone, Copy)]
@@ -111,7 +107,7 @@ impl Fetcher {
                 let due_at = self.pushes.awaited_until(step, &batch.header, step.now);
                 let (batch, tried) = (batch.clone(), SignerSet::default());
                 let (wanted_at, is_backlog) = (step.now, urgency == Urgency::History);
-                let want = Want { batch, rank, wanted_at, due_at, tried, is_backlog, relay: None };
+                let want = Want { batch, rank, wanted_at, due_at, tried, is_backlog };
                 self.wants.insert(digest, want);
                 self.waiting.insert((due_at, digest));
             }
@@ -119,16 +115,9 @@ impl Fetcher {
     }
 
     /// Notes the timestamp of the block that has committed a batch.
-    pub fn committed(&mut self, step: &Step, digest: &BatchDigest, timestamp: Timestamp) {
-        let Some(want) = self.wants.get_mut(digest) else { return };
-        want.is_backlog = timestamp + super::BACKLOG_AFTER <= step.clocks.ledger;
-        // A guest asks so much of one peer that a few relays would have to bring it all.
-        if want.is_backlog && !step.limits.is_guest() {
-            want.relay = want.batch.relay(step.limits.size);
-        }
-        if want.relay == Some(step.limits.me) {
-            let batch = want.batch.clone();
-            self.want(step, *digest, &batch, Urgency::Relayed);
+    pub fn committed(&mut self, now: Timestamp, digest: &BatchDigest, timestamp: Timestamp) {
+        if let Some(want) = self.wants.get_mut(digest) {
+            want.is_backlog = timestamp + super::BACKLOG_AFTER <= now;
         }
     }
 
@@ -158,11 +147,7 @@ impl Fetcher {
 
     pub fn lacking(&mut self, now: Uptime, peer: ValidatorIndex, digest: &BatchDigest) {
         if self.when_asked_of(peer, digest).is_some() {
-            let Want { batch, relay, .. } = &self.wants[digest];
-            // One that has not vouched may only be a little behind us.
-            if relay.is_none() || batch.holders.contains(peer) {
-                self.sources.picker.failed(now, peer);
-            }
+            self.sources.picker.failed(now, peer);
             self.ask_another(digest, |asked| asked == peer);
         }
     }
@@ -245,7 +230,7 @@ impl Fetcher {
                 step,
                 (presence, &self.pushes),
                 &want.batch,
-                (&want.tried, want.is_backlog, want.relay),
+                (&want.tried, want.is_backlog),
             ) {
                 Choice::Ask(peer) => {
                     let asked = want.ask(step, &mut self.sources, peer, hedged < MAX_HEDGED);

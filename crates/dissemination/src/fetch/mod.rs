@@ -7,7 +7,7 @@ mod sources;
 
 use std::time::Duration;
 
-use tidewater_protocol::{BatchHeader, Block, SignerSet, ValidatorIndex};
+use tidewater_protocol::{BatchHeader, Block, SignerSet};
 
 pub(crate) use fetcher::{Fetcher, Urgency};
 pub(crate) use server::Server;
@@ -23,16 +23,6 @@ pub(crate) struct Ordered {
 impl Ordered {
     pub fn of(block: &Block, index: usize) -> Self {
         Self { header: block.batches()[index], holders: block.holders(index) }
-    }
-
-    /// The member that passes it on as part of a backlog (D13). Those who were away have not vouched,
-    /// so a draw among such members deals the backlog out among them, and all draw alike.
-    fn relay(&self, committee_size: usize) -> Option<ValidatorIndex> {
-        let members = (0..committee_size as u16).map(ValidatorIndex);
-        let mut others = members.filter(|&member| !self.holders.contains(member));
-        let [low, high, ..] = self.header.digest().0;
-        let lot = usize::from(u16::from_le_bytes([low, high]));
-        others.nth(lot.checked_rem(others.clone().count())?)
     }
 }
 

@@ -140,13 +140,13 @@ impl Server {
     }
 
     /// Starts the reads that are due. Live work has lately had to `wait` this long here.
-    pub fn advance(&mut self, step: &mut Step, wait: Duration, is_catching_up: bool) {
+    pub fn advance(&mut self, step: &mut Step, wait: Duration, is_slow: bool) {
         if 4 * wait > step.limits.patience() {
             self.yield_to_live_traffic(step);
         }
         while self.next_wake() <= step.now {
             let is_backlog = step.now < self.fresh.due_at(&self.reads);
-            let bytes_per_s = self.bytes_per_s(step, is_backlog, is_catching_up);
+            let bytes_per_s = self.bytes_per_s(step, is_backlog, is_slow);
             let requests = if is_backlog { &mut self.backlog } else { &mut self.fresh };
             let Request { peer, digests, cost_bytes, asked_at } =
                 requests.pop(has_room(&self.reads)).expect("nothing is due unless a request waits");
@@ -162,15 +162,13 @@ impl Server {
 
     /// Each guest needs all of the log (H6). So each is sure of the rate cap that we will push to it
     /// once it is a member, and outside hard times of one more to catch up.
-    fn bytes_per_s(&mut self, step: &Step, is_backlog: bool, is_catching_up: bool) -> u64 {
+    fn bytes_per_s(&mut self, step: &Step, is_backlog: bool, is_slow: bool) -> u64 {
         self.guests.retain(|_, asked_at| step.now < *asked_at + STALE_AFTER);
         let (limits, guests) = (&step.limits, self.guests.len() as u64);
         let (budget, floor) = (limits.serve_bytes_per_s(), limits.backlog_floor_bytes_per_s());
         if is_backlog && self.is_awaited {
             return u64::MAX;
         }
-        // A start makes a member seem slow for long. Its wait tells whether it can relay (D13).
-        let is_slow = limits.is_slow && !(is_backlog && is_catching_up);
         if is_slow || is_backlog && step.now < self.yields_until {
             return (floor * guests.max(1)).min(budget.max(guests * limits.rate_bytes_per_s));
         }

@@ -169,7 +169,7 @@ impl Sources {
         step: &Step,
         (presence, pushes): (&Presence, &Pushes),
         batch: &Ordered,
-        (tried, is_backlog, relay): (&SignerSet, bool, Option<ValidatorIndex>),
+        (tried, is_backlog): (&SignerSet, bool),
     ) -> Choice {
         let age = step.clocks.ledger.since(batch.header.not_before);
         let is_fresh = age < BACKLOG_AFTER;
@@ -194,13 +194,10 @@ impl Sources {
                 // A guest hears only from those whom it asks, so silence tells it nothing (H6).
                 !is_guest && !presence.is_live(step.now, peer),
                 is_busy(peer),
-                // A start makes a member seem slow, and the batch's quorum did not need its relay.
-                presence.is_slow(peer) && relay != Some(peer),
+                presence.is_slow(peer),
                 source.silent_since.is_some(),
                 // Those who withhold their own batches are the likeliest to withhold this one.
                 is_fresh && !pushes.has_reached(peer, &batch.header),
-                relay != Some(peer),
-                relay.is_some() && !batch.holders.contains(peer),
             ]
         };
         match self.picker.pick(step.now, |peer| (!tried.contains(peer)).then(|| drawbacks(peer))) {

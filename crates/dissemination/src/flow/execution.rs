@@ -52,13 +52,9 @@ impl Execution {
         self.loss = self.loss.saturating_sub(time_for(size_bytes, limits));
     }
 
-    pub fn is_far_behind(&self) -> bool {
-        self.lag.time > BACKLOG_AFTER
-    }
-
     /// Whether it is far behind, and not by choice.
     pub fn is_catching_up(&self) -> bool {
-        self.is_far_behind() && self.delay.is_none()
+        self.lag.time > BACKLOG_AFTER && self.delay.is_none()
     }
 
     /// The part of the lag that flow control is to shorten.

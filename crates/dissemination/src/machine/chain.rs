@@ -34,7 +34,7 @@ impl Dissemination {
                 let holding = this.holdings.get_mut(&digest).expect("it has just been noted");
                 holding.committed_at = block.timestamp();
                 this.want(step, digest, || Ordered::of(block, index), Urgency::Committed);
-                this.fetcher.committed(step, &digest, block.timestamp());
+                this.fetcher.committed(now.ledger, &digest, block.timestamp());
                 if this.limits.is_ours(header) {
                     this.author.batches.committed(&digest);
                     this.author.recall(&step.limits, header);

@@ -435,7 +435,7 @@ impl Dissemination {
         self.collector.start_job(step, &self.committee);
         let may_ask = self.writes.has_room() && !self.stands_aside && !self.execution.gives_way;
         self.fetcher.advance(step, &self.presence, may_ask);
-        self.server.advance(step, self.controller.wait(), self.execution.is_catching_up());
+        self.server.advance(step, self.controller.wait(), self.limits.is_slow);
         self.next_wake = self.earliest_timer(now);
         answer
     }

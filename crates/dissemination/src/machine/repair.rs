@@ -37,8 +37,7 @@ impl Dissemination {
 
     /// Says whether too few members have executed our last blocks to sign their receipts (D14).
     pub fn set_short_of_signers(&mut self, is_short: bool) {
-        // One that is far behind gets no shares for its old blocks, and learns nothing from that.
-        self.server.is_awaited = is_short && !self.execution.is_far_behind();
+        self.server.is_awaited = is_short;
     }
 
     /// Ends the search for committed batches that the disk turns out to have.

@@ -233,64 +233,6 @@ fn d13_many_who_lack_the_same_batches_fetch_each_once_and_spread_the_load() {
     assert!(cluster.sent_of("fetch").count() < 5 * 11 * 3, "many batches a request");
 }
 
-const BACKLOG_BATCHES: usize = 200;
-
-/// Validators 11 to 15 of 16 learn late of 200 MB that only the others have. That is six times what
-/// one may ask for at once.
-fn a_third_returns() -> Cluster {
-    let mut cluster = Cluster::new(16);
-    let transfers = cluster.transfers(2_000, 500);
-    for age in 0..BACKLOG_BATCHES as u64 {
-        let batch = cluster.network.batch(0, cluster.now - ms(age), &transfers);
-        for holder in &mut cluster.nodes[..11] {
-            holder.stored.insert(batch.digest(), batch.clone());
-        }
-        let signers = (0..11).map(ValidatorIndex);
-        cluster.certified.push((0, cluster.network.signed_by(*batch.header(), signers)));
-    }
-    let block = cluster.propose();
-    cluster.is_executing = false;
-    cluster.wait(ms(5_000));
-    for at in 11..16 {
-        cluster.input(at, |machine, now, out| machine.on_committed(now, &block, out));
-    }
-    cluster
-}
-
-/// Lets time pass, in which everyone hears everyone's votes.
-fn keep_voting(cluster: &mut Cluster, seconds: u64) {
-    for _ in 0..10 * seconds {
-        for (at, peer) in (11..16).flat_map(|at| (0..16).map(move |peer| (at, peer))) {
-            if at != peer {
-                cluster.input(at, |it, now, _| it.on_heard(now.uptime, ValidatorIndex(peer)));
-            }
-        }
-        cluster.wait(ms(100));
-    }
-}
-
-#[test]
-fn d13_those_who_return_together_pass_the_backlog_on_to_each_other() {
-    let mut cluster = a_third_returns();
-    keep_voting(&mut cluster, 5);
-    assert!(cluster.nodes.iter().all(|node| node.stored.len() == BACKLOG_BATCHES));
-
-    let served = cluster.bytes_sent(|sent| sent.message.kind() == "served");
-    let (total, missing) = (served.iter().sum::<usize>(), 5 * BACKLOG_BATCHES * 1_000_000);
-    assert!(total < missing * 11 / 10, "{served:?}");
-    assert!(served[11..].iter().sum::<usize>() > total / 4, "{served:?}");
-}
-
-#[test]
-fn d13_relays_that_vote_and_never_serve_hold_a_backlog_up_only_once() {
-    let mut cluster = a_third_returns();
-    cluster.lose(|sent| (11..15).contains(&sent.from));
-    keep_voting(&mut cluster, 8);
-    assert_eq!(cluster.nodes[15].stored.len(), BACKLOG_BATCHES);
-    let asked_of_liars = cluster.sent_of("fetch").filter(|it| it.from == 15 && it.to >= 11).count();
-    assert!((4..=16).contains(&asked_of_liars), "{asked_of_liars}");
-}
-
 /// The unbounded buffer in constantinople#42.
 #[test]
 fn d13_what_is_asked_for_at_once_is_bounded_in_bytes() {
@@ -476,26 +418,6 @@ fn d21_a_slow_member_serves_at_its_floor() {
     serving.cluster.input(0, |machine, _, _| machine.set_slow_members(slow));
     let served = serving.serve(100, 100);
     assert!(served.iter().all(|count| (4..6).contains(count)), "{served:?}");
-}
-
-#[test]
-fn d21_a_slow_member_that_catches_up_has_the_usual_budget_for_backlogs_only() {
-    let mut serving = Serving::new();
-    serving.cluster.set_slow(0, &[0]);
-    serving.cluster.lag(0, ms(15_000), true);
-    let [old, fresh] = serving.serve(100, 100);
-    assert!((15..19).contains(&old) && (4..6).contains(&fresh), "{old}, {fresh}");
-}
-
-#[test]
-fn d14_a_lack_of_signers_lifts_the_budget_unless_the_server_itself_is_far_behind() {
-    for (lag, expected) in [(ms(0), 100..101), (ms(15_000), 15..19)] {
-        let mut serving = Serving::new();
-        serving.cluster.lag(0, lag, true);
-        serving.cluster.input(0, |machine, _, _| machine.set_short_of_signers(true));
-        let [old, _] = serving.serve(100, 0);
-        assert!(expected.contains(&old), "{old}");
-    }
 }
 
 #[test]
