@@ -59,6 +59,7 @@ Read these twelve first. Each is listed again under its subject.
 - [Fetching what liars withhold](withheld-batches.md)
 - [A catch-up that yields to live traffic](yielding-catch-up.md)
 - [Those who catch up, help](a-third-returns.md)
+- [How fast a third catches up, and relays that lost](relaying-a-backlog.md)
 - [Floods that a rate cap does not stop](floods.md)
 - [Fewer rules in dissemination](fewer-dissemination-rules.md)
 - [A third that withholds, reads, crawls or flaps](withholders-and-readers.md)

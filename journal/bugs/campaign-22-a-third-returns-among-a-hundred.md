@@ -37,6 +37,8 @@ Not measured: to let a peer pass when that batch is certified, or to take out on
 **A third attempt has no result.** By reading, a trial is still sent only once the uplink is full, and a parcel that waits in that uplink counts as the returner's loss, which ends the hand-off for eight minutes.
 We built three variants: send trials as soon as a returner is seen; also allow for that wait; and also hand off before any batch is late. None ended within the 25 minutes that it had, so we kept none.
 
+**Among 31 too.** At 57083689, seeds 0, 1 and 2 gave 1.75, 2.93 and 2.50 s, and all were ready after 31 to 32 s. [Relays](../relaying-a-backlog.md) took seed 1 to 2.17 s and 23 s, but lost on real hosts.
+
 **Run.** `third-returns-100` in `scripts/campaigns/simulator-campaign run FOLDER --long` is expected to fail. A seed takes 6 GB and over eight minutes. We know no smaller case.
 
 **Review.** The mark hid the one figure that is judged after it: that all are ready within 30 s. It now demands that too, and excuses a p99 of under 2.8 s, where it excused up to 3 s. At 9a790e52 seed 0 gave 2.41 s, and all were ready after 24 s.
