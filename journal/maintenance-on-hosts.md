@@ -28,7 +28,3 @@ Our wrong guess: the simulator had given 5.5 s for the change of keys, and we ex
 Then a third withheld their batches and read old history from second 7 on, while three others had half of their CPU. Every transfer was acked, at 1,011 / 5,145 ms.
 A second's p99 was 6.2 s at the onset, and 1.2 to 1.4 s from second 20. It was 6.2 s again in second 27, and the lead changed twice just after that. We did not trace that second rise.
 Of the ordered transfers 3.9% were repeats, and an honest validator served a third of the log's size to others. With a third dead, those were 0.4% and nothing.
-
-## A third returns, on 31 hosts
-
-The question: if those who return relay the backlog to each other, do they catch up sooner, and do clients wait longer meanwhile? On one machine, 31 validators cannot carry 150,000 a second.

@@ -253,6 +253,11 @@ A third killed and hosts 16, 38 and 73 starved, on Zen 4:
 | share of the time that the disk is busy | 0.18 | 0.18 / 0.23 / 0.31 | 0.10 | 0.12 | 0.16 | 0.31 | 0.23 |
 | GB a second read and written | 0.26 | 0.27 / 0.29 / 0.29 | 0.13 | 0.14 | 0.26 | 0.20 | 0.19 |
 
+## The third table: the release
+
+The question: with the code that we release, do 100 hosts carry the full load for five minutes with a third down and three survivors at half of their CPU, and at what p99? What do they do in the other cases of our targets, and against 5a038357? One machine carries a tenth of that load.
+A second set of hosts then answers what packets of 1,500 bytes and their loss cost, which the relays of one machine cannot show.
+
 ## What stands in the way
 
 1. **A starved survivor cannot take in the bytes in time.** Its push comes 1,033 ms late, where the median host's comes 54 ms late, and the certificate waits for it. Host 16 had 4 to 57 MB received and not yet dealt with, and stopped reading authors' lanes in most seconds.
