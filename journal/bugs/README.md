@@ -194,6 +194,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [campaign-40: in a partition among 100, a client waited over 10 s](campaign-40-a-wait-in-a-partition.md): **open**
 - [campaign-41: under replays among 100, up to 3.6% of transfers were not acked](campaign-41-replays-among-100.md): **open**
 - [hosts-1: with a third down, the slowest survivor sets the pace](hosts-1-the-slowest-survivor-sets-the-pace.md): **open**
+- [campaign-43: a member with late syncs stays 20 s behind for as long as it is busy](campaign-43-late-syncs-put-execution-off.md): **open**
 - [known-18: a refusal that waited for its poll took everybody's room](known-18-a-waiting-refusal-took-the-room.md)
 - [known-22: a quorum with old disks gives no receipts until it has caught up](known-22-a-quorum-with-old-disks.md): **open**
 - [known-28: among four, one liar drew history at full rate without end](known-28-one-liar-draws-history.md)
@@ -764,6 +765,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [campaign-25: a test could not connect again from the port that it had just closed](campaign-25-a-port-still-held.md)
 - [campaign-26: a hundred clients in one process ran out of open files](campaign-26-a-connection-for-every-seed.md)
 - [campaign-27: the simulator blamed a member for clients that could not reach it](campaign-27-blamed-for-a-partition.md)
+- [campaign-44: four faults of the lab, after 120 commits without a campaign](campaign-44-four-faults-of-the-lab.md)
 - [campaign-29: after an outage, the SDK found a lost attempt too late for its deadline](campaign-29-a-loss-found-too-late.md)
 - [campaign-42: the campaign with 100 validators filled the machine's memory](campaign-42-the-campaign-filled-the-memory.md)
 - [guards-3: the check of quotas missed a block that was never sent](guards-3-a-block-that-was-never-sent.md)

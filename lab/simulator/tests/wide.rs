@@ -215,3 +215,11 @@ fn c4_liars_that_ask_for_old_blocks_do_not_fill_a_thin_link() {
     assert!(run.latencies(0.0..20.0).all(|it| it.as_secs() < 1), "the link is too thin anyway");
     assert!(run.wait_s(1.0, |_| true) < 3.0, "the link is full");
 }
+
+#[test]
+fn d22_a_member_whose_syncs_are_late_still_gets_whole_under_load() {
+    let widenings = [Widening::Turns, Widening::SlowSyncs];
+    tidewater_testkit::expect_failure("campaign-43", "validator 1 is not whole 90s", || {
+        passing(1, |_| Scenario::widened(5, 41_000_036, widenings.into()));
+    });
+}
