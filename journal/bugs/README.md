@@ -765,7 +765,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [campaign-25: a test could not connect again from the port that it had just closed](campaign-25-a-port-still-held.md)
 - [campaign-26: a hundred clients in one process ran out of open files](campaign-26-a-connection-for-every-seed.md)
 - [campaign-27: the simulator blamed a member for clients that could not reach it](campaign-27-blamed-for-a-partition.md)
-- [campaign-44: four faults of the lab, after 120 commits without a campaign](campaign-44-four-faults-of-the-lab.md)
+- [campaign-44: five faults of the lab, after 120 commits without a campaign](campaign-44-five-faults-of-the-lab.md)
 - [campaign-29: after an outage, the SDK found a lost attempt too late for its deadline](campaign-29-a-loss-found-too-late.md)
 - [campaign-42: the campaign with 100 validators filled the machine's memory](campaign-42-the-campaign-filled-the-memory.md)
 - [guards-3: the check of quotas missed a block that was never sent](guards-3-a-block-that-was-never-sent.md)

@@ -7,11 +7,13 @@ use std::time::Duration;
 use tidewater_checker::Promise;
 use tidewater_history::{FileId, pieces};
 use tidewater_lab_disk::Written;
-use tidewater_protocol::{CutNumber, Digest, Epoch, PIECES_NEEDED, PieceSet, ValidatorIndex};
+use tidewater_protocol::{
+    CutNumber, Digest, Epoch, Height, PIECES_NEEDED, PieceSet, ValidatorIndex,
+};
 
 use super::{Load, STEP, World};
 use crate::event::HostId;
-use crate::host::Host;
+use crate::host::{Host, Process};
 use crate::roster::number_of;
 use crate::surroundings::Surroundings;
 
@@ -41,6 +43,14 @@ pub(super) struct Inventory {
 fn parse(name: &str) -> Option<(u64, Option<u8>)> {
     let cut = name.rsplit_once("/chunk-")?.1.split_once('-')?.0.parse().ok()?;
     Some((cut, name.split_once("/pieces/").and_then(|(_, rest)| rest[..2].parse().ok())))
+}
+
+/// Whether a late cutter has not come to this cut, and the write log has all that it will need for it.
+fn is_yet_to_be_cut(process: &Process, cut: u64) -> bool {
+    let table = process.reader.history().table();
+    let first = table.newest().map_or(1, |it| it.last_height.0 + 1);
+    let is_held = |height| matches!(process.store.holds_whole_block(Height(height)), Ok(true));
+    cut >= table.count() && (first..=process.reader.head().height.0).all(is_held)
 }
 
 impl Inventory {
@@ -178,7 +188,8 @@ impl Inventory {
             for (cut, &(chunk, _)) in (0..coded).zip(&self.chunks) {
                 let is_kept = self.pieces(member, cut).covers(dealt)
                     || process.reader.history().shelf().has(chunk)
-                    || objects.keys().any(|it| parse(it) == Some((cut, None)));
+                    || objects.keys().any(|it| parse(it) == Some((cut, None)))
+                    || is_yet_to_be_cut(process, cut);
                 if !is_kept && self.boasts.insert((member, cut)) && earlier.contains(&(member, cut))
                 {
                     let detail = format!("says that it is whole, and lacks pieces of chunk {cut}");
