@@ -13,6 +13,7 @@ from pathlib import Path
 import access_checks
 import book_checks
 import connector_checks
+import file_checks
 import firm_checks
 import firm_tamper
 import formats
@@ -29,7 +30,7 @@ from orders import Orders
 from record import Recorder, read_record
 from sdks import COMMANDS
 
-PARTS = [book_checks, connector_checks, access_checks, operation_checks]
+PARTS = [book_checks, connector_checks, file_checks, access_checks, operation_checks]
 TAMPERINGS = [it for part in [tamper, firm_tamper, *PARTS] for it in part.TAMPERINGS]
 
 # A run that never met one of these has not tested what it claims to.
@@ -72,6 +73,7 @@ MUST_BE_SEEN = [
     "proofs from ended epochs",
     "statements proved by the SDK",
     "payers killed",
+    "runs of pay-file killed",
     "effects of archiving",
     "effects of partition",
     "effects of power-loss",

@@ -9,6 +9,7 @@ import signal
 from access_checks import ask_without_a_pass
 from book_clients import BookClients
 from connector_clients import ConnectorClients
+from file_checks import pay_files
 from firm_clients import FirmClients
 from formats import address
 from impostor import LIES, Impostor
@@ -90,6 +91,7 @@ class Faults:
         FirmClients(self.clients).begin()
         BookClients(self.clients).begin()
         self.payers.begin()
+        self.clients.spawn(pay_files(self.clients))
         self.clients.spawn(self.clients.every(0.2, lambda: ask_without_a_pass(self.clients)))
         await self.expect_receipts(3)
 
