@@ -9,8 +9,11 @@ from collections.abc import Iterator
 from clients import Clients
 from formats import address
 from judge import Judge, reference_of
+from record import now
 
-ROWS, TRIES = 10, 10
+ROWS = 10
+# Longer than the outage in which an old quorum is alone, and then catches up.
+PATIENCE_S = 120
 
 
 async def pay_one_file(clients: Clients, name: str, rival: int) -> None:
@@ -18,13 +21,15 @@ async def pay_one_file(clients: Clients, name: str, rival: int) -> None:
     outbox = clients.network.folder / f"file-outbox-{rival}"
     command = f"pay-file {name}.csv --from treasury.key --outbox {outbox} --results {name}.{rival}"
     command += f" --run {name} --count {ROWS} --total {ROWS}.00"
-    for patience_s in [clients.random.uniform(0.05, 0.6), *[60] * TRIES]:
+    life_s, end = clients.random.uniform(0.05, 0.6), now() + PATIENCE_S * 10**6
+    while now() < end:
         if clients.random.random() < 0.2:
             shutil.rmtree(outbox, ignore_errors=True)
-        code, _, errors = await clients.network.command(command, kill_after_s=patience_s)
+        code, _, errors = await clients.network.command(command, kill_after_s=life_s)
         clients.record("file", name=name, code=code, errors=errors)
         if code == 0:
             return
+        life_s = 60
 
 
 async def pay_files(clients: Clients) -> None:
