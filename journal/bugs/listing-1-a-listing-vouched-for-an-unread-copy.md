@@ -15,7 +15,7 @@ The test of 8891cfde kept one archiver throughout, and so missed it.
 | Read a draft before it gets its name. | A bucket has no drafts. |
 | **Both of the first two.** | The process remembers how each chunk's last try ended. Where it has made none, the archive's seal decides. |
 
-**A second hole.** The reviewer then broke that fix with a hard link, which was sealed after only a sample. A bad write, a crash, a start and a quick stop gave status 0 again. A link is now read in full like a copy, and the rule for unread links is gone.
+**A second hole.** The review then broke that fix with a hard link, which was sealed after only a sample. A bad write, a crash, a start and a quick stop gave status 0 again. A link is now read in full like a copy, and the rule for unread links is gone.
 `a1_no_stop_is_clean_while_a_moved_chunk_has_a_bad_page_that_no_sample_reads` has the case with the crash, which failed before.
 
 **Tests.** `a1_a_listing_does_not_vouch_for_a_copy_that_has_not_read_back_before_a_stop_or_a_crash`, and `a1_a_listing_does_not_vouch_for_a_sealed_copy_that_was_found_damaged_before_a_stop` for damage that a deletion's read finds. Both failed before.
