@@ -1,6 +1,7 @@
 //! Three of four members lose their newest blocks, and the fourth still has them (S11, G15, H11).
 
 use std::fs;
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_client::{Lookup, Validator};
 use tidewater_node::{
-    Hooks, Node, NodeError, SignerConfig, accept_loss, accept_loss_and_drop_incomplete,
+    Hooks, Node, NodeConfig, NodeError, SignerConfig, accept_loss, accept_loss_and_drop_incomplete,
     accept_loss_without,
 };
 use tidewater_ordering::Message::Pong;
@@ -22,6 +23,14 @@ use crate::harness::{Testnet, wait_until};
 use crate::signers::move_signer_out;
 
 const OTHERS: [usize; 3] = [1, 2, 3];
+
+/// Why it does not start. A child that another test is starting holds this process's sockets until its
+/// `exec`, so a port that has just been closed can be in use for a moment.
+fn refusal_of(config: &NodeConfig) -> Option<NodeError> {
+    let ports = [config.peers.listen, config.api.listen, config.admin.listen];
+    wait_until("its ports are free", || ports.iter().all(|it| TcpStream::connect(it).is_err()));
+    Node::start(config, Hooks::default()).err()
+}
 
 pub fn pay(testnet: &Testnet, index: usize) -> Transfer {
     let transfer = testnet.transfer();
@@ -327,7 +336,7 @@ fn h12_no_backup_of_a_folder_or_an_archive_brings_undone_blocks_back() {
         fs::remove_dir_all(&testnet.configs[index].data).unwrap();
         find_again(&testnet, index, part);
         for _ in 0..2 {
-            let refusal = Node::start(&testnet.configs[index], Hooks::default()).err();
+            let refusal = refusal_of(&testnet.configs[index]);
             assert!(matches!(refusal, Some(NodeError::HoldsUndoneBlocks)), "{part}: {refusal:?}");
         }
     }
@@ -373,7 +382,7 @@ fn h12_a_backup_gives_no_void_receipts_if_its_signer_is_away_or_has_a_damaged_re
     let config = testnet.configs[1].clone();
     fs::write(testnet.mark_path(1).with_extension("left-out"), [0; 8192]).unwrap();
     find_again(&testnet, 1, "data");
-    let refusal = Node::start(&config, Hooks::default()).err();
+    let refusal = refusal_of(&config);
     assert!(matches!(refusal, Some(NodeError::HoldsUndoneBlocks)), "{refusal:?}");
 
     find_again(&testnet, 1, "archive");
@@ -417,7 +426,7 @@ fn h12_a_backup_from_just_before_a_second_acceptance_starts() {
     go_on_without_member_0(&mut testnet);
     testnet.stop(1);
     restore();
-    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    let refusal = refusal_of(&testnet.configs[1]);
     assert!(refusal.is_none(), "{refusal:?}");
 }
 
@@ -428,7 +437,7 @@ fn h12_undone_blocks_stay_out_although_every_record_of_the_loss_is_gone() {
     testnet.stop(1);
     fs::write(testnet.mark_path(1).with_extension("left-out"), [0; 8192]).unwrap();
     ["data", "archive"].into_iter().for_each(|part| find_again(&testnet, 1, part));
-    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    let refusal = refusal_of(&testnet.configs[1]);
     assert!(matches!(refusal, Some(NodeError::DamagedLossRecord)), "{refusal:?}");
 }
 
@@ -453,7 +462,7 @@ fn h12_an_archive_from_between_two_losses_is_refused_although_its_record_is_unre
     fs::remove_dir_all(&config.data).unwrap();
     fs::remove_dir_all(&config.archive.location).unwrap();
     fs::rename(between, &config.archive.location).unwrap();
-    let refusal = Node::start(&config, Hooks::default()).err();
+    let refusal = refusal_of(&config);
     assert!(matches!(refusal, Some(NodeError::HoldsUndoneBlocks)), "{refusal:?}");
 }
 
@@ -486,7 +495,7 @@ fn rebuild_from_member_2(testnet: &Testnet) -> Option<NodeError> {
     });
     [&own, &testnet.configs[1].data].into_iter().for_each(|it| fs::remove_dir_all(it).unwrap());
     assert!(Command::new("cp").arg("-a").args([other, own]).status().unwrap().success());
-    Node::start(&testnet.configs[1], Hooks::default()).err()
+    refusal_of(&testnet.configs[1])
 }
 
 #[test]
@@ -510,7 +519,7 @@ fn h12_a_folder_from_between_two_losses_is_refused_after_a_third_acceptance_and_
     accept_loss(&testnet.configs[1], testnet.genesis.hash()).unwrap();
     find_again(&testnet, 1, "data");
     for _ in 0..2 {
-        let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+        let refusal = refusal_of(&testnet.configs[1]);
         assert!(matches!(refusal, Some(NodeError::HoldsUndoneBlocks)), "{refusal:?}");
         fs::write(testnet.configs[1].data.join("accepted-loss"), "z").unwrap();
     }
@@ -522,7 +531,7 @@ fn h12_undone_blocks_stay_out_although_only_an_earlier_loss_has_a_record() {
     testnet.stop(1);
     fs::write(testnet.mark_path(1).with_extension("left-out"), [0; 8192]).unwrap();
     ["data", "archive"].into_iter().for_each(|part| find_again(&testnet, 1, part));
-    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    let refusal = refusal_of(&testnet.configs[1]);
     assert!(matches!(refusal, Some(NodeError::DamagedLossRecord)), "{refusal:?}");
 }
 
@@ -533,7 +542,7 @@ fn h12_a_current_folder_starts_once_the_signers_damaged_record_is_deleted() {
     testnet.stop(1);
     let record = testnet.mark_path(1).with_extension("left-out");
     fs::write(&record, [0; 8192]).unwrap();
-    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    let refusal = refusal_of(&testnet.configs[1]);
     assert!(matches!(refusal, Some(NodeError::DamagedLossRecord)), "{refusal:?}");
     fs::remove_file(record).unwrap();
     (0..2).for_each(|index| testnet.start(index, Hooks::default()));
@@ -594,7 +603,7 @@ fn h12_a_lost_mark_does_not_bring_back_a_loss_whose_epoch_has_ended() {
     // As in a folder that was begun after that epoch.
     fs::remove_file(testnet.configs[1].data.join("accepted-loss")).unwrap();
     fs::remove_file(testnet.mark_path(1)).unwrap();
-    let refusal = Node::start(&testnet.configs[1], Hooks::default()).err();
+    let refusal = refusal_of(&testnet.configs[1]);
     assert!(refusal.is_none(), "{refusal:?}");
 }
 
@@ -644,7 +653,7 @@ fn h12_a_backup_from_before_a_drop_shows_nothing_while_its_signer_is_away() {
 
     let _signer = start_signer();
     wait_for_restart(&mut testnet, 0);
-    let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
+    let refusal = refusal_of(&testnet.configs[0]);
     assert!(matches!(refusal, Some(NodeError::HoldsDroppedBlocks)));
 }
 
@@ -885,7 +894,7 @@ fn go_on_from_a_member_that_was_catching_up(has_heard: fn(&Message) -> bool) {
     }
     testnet.stop(0);
     restore();
-    let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
+    let refusal = refusal_of(&testnet.configs[0]);
     assert!(matches!(refusal, Some(NodeError::HoldsDroppedBlocks)), "it would spread them again");
 }
 
@@ -1013,7 +1022,7 @@ fn s11_a_backup_from_before_a_drop_is_refused_after_another_acceptance_too() {
     let (testnet, restore) = after_a_drop();
     accept_loss(&testnet.configs[0], testnet.genesis.hash()).unwrap();
     restore();
-    let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
+    let refusal = refusal_of(&testnet.configs[0]);
     assert!(matches!(refusal, Some(NodeError::HoldsDroppedBlocks)));
 }
 
@@ -1024,8 +1033,7 @@ fn s11_no_acceptance_on_an_emptied_folder_or_a_backup_from_before_a_drop_lets_th
     fs::remove_dir_all(&config.data).unwrap();
     accept_loss(config, genesis).unwrap();
     restore();
-    for refusal in [Node::start(config, Hooks::default()).err(), accept_loss(config, genesis).err()]
-    {
+    for refusal in [refusal_of(config), accept_loss(config, genesis).err()] {
         assert!(matches!(refusal, Some(NodeError::HoldsDroppedBlocks)), "{refusal:?}");
     }
     accept_loss_and_drop_incomplete(config, genesis, &[], false).unwrap();
@@ -1045,7 +1053,7 @@ fn s11_a_folder_that_is_begun_after_a_drop_while_the_signer_is_away_starts_again
     testnet.stop(3);
     pay(&testnet, 0);
     testnet.stop(0);
-    let refusal = Node::start(&testnet.configs[0], Hooks::default()).err();
+    let refusal = refusal_of(&testnet.configs[0]);
     assert!(refusal.is_none(), "{refusal:?}");
     // Nor does its new archive pass for an old one.
     fs::remove_dir_all(&testnet.configs[0].data).unwrap();
