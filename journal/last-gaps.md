@@ -73,6 +73,7 @@ A bad price short-changes the creditor, whose bank sees the amount before it acc
 |---|---|
 | Keep every BIC that was ever listed | Exact, but a new copy or a restored one would still say 422. A connector would have one more thing to store. |
 | Put the BIC in the memo | A repeat by address would then conflict with its first call. |
-| **Take the wallet from the key's first order** | It needs no state. The wallet must have signed as a firm does, and be listed no more, so a mistyped BIC is not taken for a repeat of just any payment. |
+| Take the wallet from the key's first order (4f14ddbe) | It needs no state. The wallet must have signed as a firm does, and be listed no more, so a mistyped BIC is not taken for a repeat of just any payment. |
 
-What is left: two firms that have both left cannot be told apart, if a key is used again with the same amounts, memo and details.
+We built the third, and removed it within the hour. [A test from outside](breaking-the-release.md) got `applied` for a BIC that had never been listed: the first order's resolver, or our own group wallet, passed for a firm that had left.
+One more condition would have closed those two cases. But once any firm has left, every unlisted BIC would still stand for it. It was a guess, and the 422 that it replaced is true and not final. So the 422 is back, and the manual says to look the reference up.

@@ -65,8 +65,6 @@ pub(crate) struct Extras {
     /// A hold's life counts from when its order is dated, so no wait shortens it.
     pub life: Option<Duration>,
     pub sealed: Option<Sealed>,
-    /// That a BIC is not in the directory. The order can then only be a repeat.
-    pub unlisted: Option<String>,
 }
 
 /// How an order is sent.
@@ -349,7 +347,7 @@ impl Payer {
     async fn carry_out(
         &self,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
-        Extras { life, sealed, unlisted }: Extras,
+        Extras { life, sealed }: Extras,
         began: Instant,
         mut unsigned: Vec<OwnedSemaphorePermit>,
     ) -> Result<Payment, Failure> {
@@ -366,10 +364,7 @@ impl Payer {
         if let (Action::Hold { terms }, Some(life)) = (&mut order.action, life) {
             terms.expiry = hold_life::expiry(self.client.now().await, life);
         }
-        let parties = match &unlisted {
-            Some(why) => Err(why.clone()),
-            None => self.parties((wallet, &order.action, &order.memo), sealed),
-        };
+        let parties = self.parties((wallet, &order.action, &order.memo), sealed);
         let circle = parties.map(|(circle, signers)| {
             order.signers.extend(signers);
             circle.map(Arc::new)
@@ -399,12 +394,6 @@ impl Payer {
                 // The key may have been paid while such an order was valid, or while the firm answered.
                 Err(failure @ (Failure::Invalid(_) | Failure::Silent(_))) => {
                     let used = Box::pin(self.used(wallet, reference, Instant::now())).await?;
-                    let used = used.filter(|it| match it {
-                        Used::Settled(first, _) if unlisted.is_some() => {
-                            self.directory().recall(&mut order.action, first)
-                        }
-                        _ => true,
-                    });
                     break OutboxAnswer::Used(used.ok_or(failure)?);
                 }
                 answer => break answer?,

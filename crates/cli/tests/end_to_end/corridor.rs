@@ -270,33 +270,20 @@ fn a_refusal_is_final_and_silence_is_not() {
     corridor.assert_pesos(17_050);
 }
 
+/// The ledger has no BICs, so nothing shows whether such a call is a repeat.
 #[test]
-fn a_repeat_gets_its_first_answer_after_its_firms_have_left_the_directory() {
+fn an_unlisted_bic_gets_no_final_answer_and_its_key_can_still_be_looked_up() {
     let mut corridor = Corridor::new();
-    let plain = |to: Value| json!({ "to": to, "amount": "1", "currency": "USD" });
-    let hold = json!({ "payment": remittance(), "expires_in": "1h", "resolver": BICS[MX] });
+    let hold =
+        |resolver| json!({ "payment": remittance(), "expires_in": "1h", "resolver": resolver });
     let paid = corridor.pay(US, "PAID", remittance());
-    let held = corridor.firm(US).order("holds", "HELD", hold.clone());
-    assert_eq!([&paid["status"], &held.1["status"]], ["applied"; 2]);
-    corridor.pay(US, "TO-A-FIRM", plain(json!(BICS[FX])));
-    corridor.pay(US, "TO-BOB", plain(json!(corridor.folder.wallet(&key_file("bob")).id())));
-    corridor.banks[MX].answers(json!({ "accept": false, "reason": "AC04" }));
-    let refused = corridor.pay(US, "REFUSED", remittance());
+    assert_eq!(corridor.firm(US).order("holds", "HELD", hold(BICS[US])).1["status"], "applied");
+    assert_eq!(corridor.firm(US).order("holds", "HELD", hold("MISTYPED")).0, 422);
 
-    // A BIC that is not listed stands neither for a firm that is, nor for a wallet that was none.
-    for key in ["TO-A-FIRM", "TO-BOB"] {
-        corridor.assert_fails(US, key, plain(json!("MISTYPED")), 422, "not in the directory");
-    }
     corridor.publish(json!([corridor.entries()[US]]), "");
     corridor.restart(US, "");
-    assert_eq!(corridor.pay(US, "PAID", remittance()), paid);
-    assert_eq!(corridor.pay(US, "REFUSED", remittance()), refused);
-    assert_eq!(corridor.firm(US).order("holds", "HELD", hold), held);
-    corridor.assert_fails(US, "PAID", with(remittance(), "amount", json!("11")), 409, "contents");
-    corridor.assert_fails(US, "NEW", plain(json!(BICS[MX])), 422, "not in the directory");
-    let batch = ["PAID", "NEW"].map(|it| json!({ "reference": it, "payment": remittance() }));
-    let answers = corridor.firm(US).call("payments/batch", Some(json!(batch))).1;
-    assert_eq!([&answers[0], &answers[1]["status"]], [&paid, &json!("refused")]);
+    corridor.assert_fails(US, "PAID", remittance(), 422, "not in the directory");
+    assert_eq!(corridor.firm(US).call("payments?reference=PAID", None).1["id"], paid["id"]);
     corridor.assert_pesos(17_050);
 }
 

@@ -15,7 +15,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Problem;
-use super::payments::{Key, NewPayment, answer, parse_amount};
+use super::payments::{Key, NewPayment, answer, parse_amount, parse_wallet};
 use crate::payer::Extras;
 use crate::{Payer, Payment};
 
@@ -61,10 +61,11 @@ async fn place_hold(
         Problem::invalid("`expires_in` must be a time such as 4h, of at most 30d")
     })?;
     let expiry = hold_life::expiry(payer.client.now().await, life);
+    let resolver = resolver.map(|it| parse_wallet(&payer, &it)).transpose()?;
     let (instruction, extras) = payment
-        .instruction(&payer, Key::of(&headers)?, |legs, names| {
-            let resolver = resolver.map_or(Ok(legs[0].from), |it| names.wallet(&it))?;
-            Ok(Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() })
+        .instruction(&payer, Key::of(&headers)?, |legs| {
+            let resolver = resolver.unwrap_or(legs[0].from);
+            Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() }
         })
         .await?;
     let extras = Extras { life: Some(life), ..extras };

@@ -11,16 +11,18 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewater_api::json;
 use tidewater_client::{Answer, NotInLog, SavedHandovers};
-use tidewater_protocol::{Action, Currency, Leg, Reference, TransferError, TransferId, WalletId};
+use tidewater_protocol::{
+    Action, AddressError, Currency, Leg, Reference, TransferError, TransferId, WalletId,
+};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{Problem, parse_reference};
-use crate::corridor::{Code, Details, MAX_BYTES, Names, Sealed, Tags};
+use crate::corridor::{Bic, Code, Details, MAX_BYTES, Sealed, Tags};
 use crate::payer::Extras;
 use crate::payment::CANCELLED;
-use crate::{Instruction, Payer, Payment, Status};
+use crate::{Instruction, Payee, Payer, Payment, Status};
 
 /// Enough for 10,000 payments with memos of 500 bytes.
 const MAX_BATCH_BYTES: usize = 8 << 20;
@@ -79,7 +81,7 @@ impl NewPayment {
         self,
         payer: &Payer,
         key: Key,
-        action: impl FnOnce(Vec<Leg>, &mut Names) -> Result<Action, String>,
+        action: impl FnOnce(Vec<Leg>) -> Action,
     ) -> Result<(Instruction, Extras), Problem> {
         let Self { from, to, amount, currency, more_legs, memo, details, refund_of, reason } = self;
         let wallet = payer.wallet(from).map_err(Problem::invalid)?;
@@ -88,12 +90,12 @@ impl NewPayment {
         } else if reason.is_some() && refund_of.is_none() {
             return Err(Problem::invalid("only a payment with `refund_of` has a `reason`"));
         }
-        let (mut legs, mut payee, mut names) = (Vec::new(), None, Names::new(payer.directory()));
+        let (mut legs, mut payee) = (Vec::new(), None);
         let more = more_legs.into_iter().map(|it| (Some(it.from), it.to, it.amount, it.currency));
         for (from, to, amount, currency) in [(None, to, amount, currency)].into_iter().chain(more) {
-            let from = from.map_or(Ok(wallet), |it| names.wallet(&it)).map_err(Problem::invalid)?;
-            let to = names.payee(&to).map_err(Problem::invalid)?;
-            let amount = parse_amount(payer, currency, &amount).await?;
+            let from = from.map_or(Ok(wallet), |it| parse_wallet(payer, &it))?;
+            let (to, amount) =
+                (parse_payee(payer, &to)?, parse_amount(payer, currency, &amount).await?);
             legs.push(Leg { from, to: to.wallet, currency, amount });
             if to.has_customer() && payee.replace(to).is_some() {
                 return Err(Problem::invalid("only one leg can name a customer"));
@@ -111,10 +113,26 @@ impl NewPayment {
         let bank = payee.iter().filter(|_| legs.len() > 1).map(|it| format!("at:{}", it.wallet));
         let words = bank.chain(tags.words()).chain(Some(memo).filter(|it| !it.is_empty()));
         let memo = payee.iter().fold(Vec::from_iter(words).join(" "), |text, it| it.memo(text));
-        let action = action(legs, &mut names).map_err(Problem::invalid)?;
-        let extras = Extras { life: None, sealed, unlisted: names.fault };
-        Ok((key.instruction(wallet, action, memo.into()), extras))
+        Ok((key.instruction(wallet, action(legs), memo.into()), Extras { life: None, sealed }))
     }
+}
+
+fn parse_payee(payer: &Payer, text: &str) -> Result<Payee, Problem> {
+    let payee = match Bic::try_from(text.to_owned()) {
+        Ok(bic) => payer.directory().named(&bic).map(|it| Payee::of(it.wallet, &[])),
+        Err(why) if !text.to_ascii_lowercase().starts_with("tw1") => {
+            Err(format!("{}, and {why}", AddressError::Shape))
+        }
+        Err(_) => text.parse(),
+    };
+    payee.map_err(Problem::invalid)
+}
+
+pub(super) fn parse_wallet(payer: &Payer, text: &str) -> Result<WalletId, Problem> {
+    let named = Some(parse_payee(payer, text)?).filter(|it| !it.has_customer());
+    named
+        .map(|it| it.wallet)
+        .ok_or_else(|| Problem::invalid("only a payee has a customer's number"))
 }
 
 pub(super) fn check_size(details: Details) -> Result<Details, Problem> {
@@ -188,7 +206,7 @@ async fn pay(
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Payment>, Problem> {
     let (instruction, extras) =
-        body?.0.instruction(&payer, Key::of(&headers)?, |legs, _| Ok(Action::Pay { legs })).await?;
+        body?.0.instruction(&payer, Key::of(&headers)?, |legs| Action::Pay { legs }).await?;
     answer(payer.start_with(instruction, extras, Instant::now()).await.await)
 }
 
@@ -219,7 +237,7 @@ async fn pay_batch(
             false => it,
         };
         let key = Key::parse(&reference).map_err(of_item)?;
-        let instruction = payment.instruction(&payer, key, |legs, _| Ok(Action::Pay { legs }));
+        let instruction = payment.instruction(&payer, key, |legs| Action::Pay { legs });
         instructions.push(instruction.await.map_err(of_item)?);
     }
     let (mut started, began) = (Vec::new(), Instant::now());

@@ -7,7 +7,6 @@
 mod answering;
 mod asking;
 mod directory;
-mod names;
 mod proposal;
 mod refunds;
 mod tags;
@@ -23,7 +22,6 @@ use tidewater_protocol::{Digest, NetworkId, PublicKey, Reference};
 pub(crate) use self::answering::Unanswered;
 pub(crate) use self::asking::Circle;
 pub use self::directory::{Bic, Directory, Firm};
-pub(crate) use self::names::Names;
 pub(crate) use self::proposal::{Decision, Details, MAX_BYTES, Quote, SIGNATURE, Sealed, Subject};
 pub(crate) use self::refunds::Refunds;
 pub(crate) use self::tags::{Code, Refusal, Tags};
