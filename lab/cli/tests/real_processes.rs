@@ -194,6 +194,16 @@ fn a_key_is_paid_once_through_a_power_loss() {
     assert!((10..100).contains(&report.rejected), "{report}");
 }
 
+/// Those of the first 20 s are signed before the start, and so go stale.
+#[test]
+fn claims_are_paid_after_a_handover() {
+    let lab = Lab::new();
+    lab.write("faults.toml", "[[fault]]\nkind = 'amend-rules'\nwho = [0]\nat_s = 1");
+    let report = lab.bench("--validators 4 --rate 100 --seconds 40 --books 1 --faults faults.toml");
+    assert_eq!(report.faults[0].took_effect, Some(true), "{report}");
+    assert!(report.rejected < report.acked * 3 / 4, "{report}");
+}
+
 #[test]
 fn acks_survive_when_every_validator_is_wiped_in_turn() {
     let report = assert_survives(12, &["wipe-in-turn all 2"]);

@@ -10,7 +10,7 @@ use tidewater_checker::{Ending, Submission};
 use tidewater_client::{
     Client, Completion, Completions, Counters, Failure, Network, Route, Submitter,
 };
-use tidewater_protocol::{Genesis, Timestamp, Transfer, ValidatorIndex};
+use tidewater_protocol::{Timestamp, Transfer, ValidatorIndex};
 use tidewater_scenario::Payment;
 use tokio::sync::mpsc;
 
@@ -54,8 +54,7 @@ struct Start {
 }
 
 impl Clients {
-    pub fn connect(layout: &Layout, genesis: &Genesis, homes: &[u16]) -> Result<Self> {
-        let shared = Network::of(genesis.committee()?);
+    pub fn connect(layout: &Layout, shared: &Arc<Network>, homes: &[u16]) -> Result<Self> {
         let client =
             |&home| Ok((home, Client::new(shared.clone(), network::beside(layout, home))?));
         homes.iter().map(client).collect::<Result<_>>().map(Self)

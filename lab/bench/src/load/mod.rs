@@ -99,9 +99,10 @@ pub async fn load(layout: &Layout, shard: Shard, load: &Load, launcher: &Launche
     let payments = source::payments(load, layout.validators(), homes.clone())?;
     let keyring = Keyring::derive(layout.seed, layout.wallets);
     let genesis = network::genesis(layout)?;
-    let clients = Clients::connect(layout, &genesis, &homes)?;
     let reader =
         network::client(layout, network::beside(layout, homes.first().copied().unwrap_or(0)))?;
+    // A head names its epoch, which the load's receipts show first.
+    let clients = Clients::connect(layout, reader.network(), &homes)?;
     let heads = Arc::new(Heads::open(reader, &keyring, &workload.claiming_wallets(), shard).await?);
 
     let start_us = load.start_us.unwrap_or_else(|| clock::now_us() + 1_500_000);
