@@ -7,14 +7,14 @@ They found one rare wrong answer. Nothing was lost or paid twice, and nothing ha
 
 **breaker-1: `applied` for another payee or resolver** (4f14ddbe). The connector took an unlisted BIC for any wallet that had signed the key's first order, and for any resolver.
 So after a payment to its own group wallet, the same key and amount with `"to": "BANKMXMM"` got `applied`, with no directory at all. A hold with another resolver did too. 57083689 answers 422.
-And once a firm has left, a BIC that was never listed stands for it as well as its own does.
+And once a firm has left, a BIC that was never listed stands for it as well as its own does. [We removed that guess](last-gaps.md).
 
-**breaker-2: an exact repeat does not always get its first answer.** If the firm has a new BIC, a paid key gets 422. If its BIC names another wallet, the key gets 409, which does not say that the first order paid.
+**breaker-2: an exact repeat does not always get its first answer.** If the firm has a new BIC, a paid key gets 422. If its BIC names another wallet, the key gets 409, which does not say that the first order paid. The manual now says to look the reference up.
 
 **breaker-3: two older oddities.**
 
 - While a token hangs, the connector's calls fail one after another, after 30 s each. The last of ten got its 503 after 300 s.
-- With `--books 0.3`, a lab run with a handover has a quarter of its transfers rejected, against 0.6% without one, and passes. By reading, the client that reads the heads never learns of the new epoch. So such a run does not test claims after a handover.
+- With `--books 0.3`, a lab run with a handover has a quarter of its transfers rejected, against 0.6% without one, and passes. By reading, the client that reads the heads never learns of the new epoch. So such a run did not test claims after a handover. It now shares the epochs of the load's clients (`claims_are_paid_after_a_handover`).
 
 ## What held
 

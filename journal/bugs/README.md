@@ -189,7 +189,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [batches-10: f liars could still get an honest helper throttled by its peers](batches-10-liars-raise-a-helpers-limit.md)
 - [campaign-1: six fault runs with 100 processes failed, and two are still marked](campaign-1-a-hundred-starved-processes.md): **open**
 - [campaign-4: older failures on small machines](campaign-4-older-failures.md): **open**
-- [campaign-5: after a long outage, a flood of lookups kept receipts from resuming](campaign-5-lookups-after-an-outage.md)
+- [campaign-5: after a long outage, a flood of lookups kept receipts from resuming](campaign-5-lookups-after-an-outage.md): **open**
 - [campaign-22: with 100 validators, a third that returns keeps the slowest 1% waiting for over 2 s](campaign-22-a-third-returns-among-a-hundred.md): **open**
 - [campaign-40: in a partition among 100, a client waited over 10 s](campaign-40-a-wait-in-a-partition.md): **open**
 - [campaign-41: under replays among 100, up to 3.6% of transfers were not acked](campaign-41-replays-among-100.md): **open**
