@@ -32,3 +32,16 @@ Against 0ee91255 on the same hosts, the median and the CPU fell by 11% and 22%. 
 
 52f5ae93's one run at 150,000 had the worst p99: 739 ms, against 686 and 682 for 576df9c0. We do not know whether the hosts or the last fixes did that. At 300,000 the order was reversed.
 Only two runs lasted 90 s, since each costs 55 core-hours. Hosts of 4 vCPUs, lost packets and real power losses were not run again.
+
+## A hundred processes on the release
+
+A run with 100 validators needs a whole machine of 32 cores for one to three minutes. Ours is free for 24 minutes, which is about a third of the 46 runs. 26 of them have not run with 100 since 2545af0.
+The question for one more machine of 32 cores: **do the attacks on leaders, data and clients still hold among 100 processes on 2ddc45d4?** It has half of our memory, so it gets the runs that write the least.
+
+We chose both orders beforehand. Each machine goes on until its time is up, and makes each run once.
+
+| machine | runs, in order |
+|---|---|
+| ours | the five with a mark: `partition`, `replay`, `handovers-liars`, `handovers-crashes`, `overload`. Then `no-faults`, `liars`, `all-lose-power`, `rotate-keys`, `leaders-equivocate`, `read-history`, `replace-all`, `partition-no-quorum`, `wipe`, `rollback`, `flood`, `handovers-sleeper`, `leaders-lose-power`, `lose-marks`, `partition-one-way`, `full-disk`, `wipe-in-turn` |
+| the other | `leaders-crash`, `withhold`, `leaders-censor`, `forge`, `slow-cpu`, `lie-to-clients`, `leaders-pause`, `one-more-restarts`, `leaders-stall`, `swap-data`, `leaders-silent`, `steer-fetches`, `leaders-split-votes`, `corrupt-disk`, `leaders-drag`, `slow-disk`, `leaders-stretch-patience`, `one-validator`, `clock-skew`, `loss`, `tiny-batches` |
+| neither | `flood-within-cap`, `junk-parcels` and `costly-parcels`, whose junk fills the memory |
