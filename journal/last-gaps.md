@@ -77,3 +77,14 @@ A bad price short-changes the creditor, whose bank sees the amount before it acc
 
 We built the third, and removed it within the hour. [A test from outside](breaking-the-release.md) got `applied` for a BIC that had never been listed: the first order's resolver, or our own group wallet, passed for a firm that had left.
 One more condition would have closed those two cases. But once any firm has left, every unlisted BIC would still stand for it. It was a guess, and the 422 that it replaced is true and not final. So the 422 is back, and the manual says to look the reference up.
+
+## The release's figures
+
+They are of 2ddc45d4, against 5a038357, whose own script got the same `EndToEndId`s. Only the removal above has changed the shipped code since.
+
+- **The raw paths did not get faster, and Rust's may be slower:** 32,100 to 37,800 a second against 37,400 to 39,000, at 34 to 38 µs of CPU against 31 to 32. It was lower in each pair. We have not looked for the cause.
+- **The signer** went from 946 and 899 a second to medians of 1,104 and 1,064. Those were different hours, and the third run was as slow as before, so the pairs of 5,000 signatures are the better evidence.
+- **The gateway's 5,300 to 5,800 a second are not a gain of these changes.** It had 16 cores of a quieter host. What it gained over 5a038357 came with books.
+- **Pruning does not keep up with 100,000 a second.** After 20 s with `--keep 6s` the database had 1.3 to 1.4 GB, and 1.7 GB without pruning. The feed's rate alone would hide that.
+- In the third round of the largest bank, the machine's processors waited longest for the host: 84 s in all, against 5 and 48. That is the run in which SQLite fell behind.
+- Not taken again: the gateway across a corridor, a bank without a credential, and any round trip between the client and the validators.
