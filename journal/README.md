@@ -282,6 +282,7 @@ Read these twelve first. Each is listed again under its subject.
 - [A review before the release: changed tests, open findings, fuzzing and a rehearsal](review-before-the-release.md)
 - [The checks at fd6ed611](checks-at-fd6ed611.md)
 - [Trying to break the last changes before the release](breaking-the-release.md)
+- [The last independent check before release 0.1](the-last-independent-check.md)
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # answers-11: old receipts starved when the cores were full
 
-**How it showed.** `scripts/campaigns/independent-check` [failed three times](../../results/promise-runs.md) on slow reads of receipts from before a handover. In two of those runs, 35 and 8 statements took over 15 s.
+**How it showed.** `scripts/campaigns/independent-check` failed three times (`git show 57083689:results/promise-runs.md`) on slow reads of receipts from before a handover. In two of those runs, 35 and 8 statements took over 15 s.
 In the last, the validators' threads waited for a core 26 times as long as they ran. Payments went on, and no answer was wrong. Four runs with less load beside them passed.
 
 **Cause.** The newest committee signs old blocks again (H8). Those jobs counted as bulk work, so that no reader could hold up a payment. They ran at the lowest priority, and took turns with

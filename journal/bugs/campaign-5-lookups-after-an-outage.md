@@ -2,7 +2,7 @@
 
 Mended by [one scheduler](../one-scheduler.md): every read and every refused call now waits for a turn, however long that takes. The rest of this note is from before that.
 
-**How it showed.** In [the outside review's checker](../../results/promise-runs.md), all four disks were full for over a minute, and all validators restarted. The next receipt took 22 s, and in other runs 35 and 21 s. P6 allows 10 s.
+**How it showed.** In the outside review's checker (`git show 57083689:results/promise-runs.md`), all four disks were full for over a minute, and all validators restarted. The next receipt took 22 s, and in other runs 35 and 21 s. P6 allows 10 s.
 Over 20,000 overdue transfers were each looked up twice a second, and the validators got 0.7 of a core between them. At a tenth of the rate, the same fault costs 1.7 s.
 
 **A wrong turn.** The checker then ran out of open files, so we let it make only 4,096 lookups at once, and it passed. That is a lighter load, and proves nothing. The rules of [limits-16](limits-16-overload.md) did not help either,

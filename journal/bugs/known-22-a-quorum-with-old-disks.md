@@ -1,6 +1,6 @@
 # known-22: a quorum with old disks gives no receipts until it has caught up
 
-**Still open.** [Runs from outside](../../results/promise-runs.md) found it in protocol version 3: five of seven came back with disks that were 26 s old, and receipts resumed after 64, 23 and 14 s.
+**Still open.** Runs from outside (`git show 57083689:results/promise-runs.md`) found it in protocol version 3: five of seven came back with disks that were 26 s old, and receipts resumed after 64, 23 and 14 s.
 Later runs took under 4 s, since they had missed little.
 
 **Cause.** The two that are left must supply all five with every batch. They are too few to vouch for a checkpoint, or to sign a receipt. The simulator shows that the wait grows with what was missed:

@@ -1,6 +1,6 @@
 # known-26: four gaps in receipts that nobody has traced
 
-**Still open.** [Runs from outside](../../results/promise-runs.md) had no receipt for 18.8 s, with `/ready` silent for a minute; for 17.8 s after a bare quorum's restart; and for 10.2 s. [A hundred on one machine](../too-small-a-machine.md) had none for 10.2 s.
+**Still open.** Runs from outside (`git show 57083689:results/promise-runs.md`) had no receipt for 18.8 s, with `/ready` silent for a minute; for 17.8 s after a bare quorum's restart; and for 10.2 s. [A hundred on one machine](../too-small-a-machine.md) had none for 10.2 s.
 
 **Cause.** Not known. We blame starved cores, without proof. One way to silence `/ready`, a look-up of a block in the console, is mended.
 

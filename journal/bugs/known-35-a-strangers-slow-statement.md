@@ -1,6 +1,6 @@
 # known-35: a stranger's statement of coded history was slow
 
-**Found** in [runs from outside](../../results/promise-runs.md): 67 to 125 records took 24 to 44 s.
+**Found** in runs from outside (`git show 57083689:results/promise-runs.md`): 67 to 125 records took 24 to 44 s.
 
 **Cause,** by [a review](../review-of-the-index-and-the-pace.md). A page of coded history waits for peers. Each millisecond of that cost one of a stranger's 200 reads a second, so the next page waited five times as long.
 The price guards the 16 threads that all strangers share, but it was also charged while 15 of them were idle.

@@ -17,7 +17,7 @@
 
 The rules for holds, policies and group keys were written after reading the ledger's source, so they are less independent than the rest.
 
-**The test** is the check itself. [Its page](../../results/independent-check.md) has the runs. `scripts/test` now lints the folder, and checks the new files' types.
+**The test** is the check itself. `git show 57083689:results/independent-check.md` has the runs. `scripts/test` now lints the folder, and checks the new files' types.
 
 **The cost.** Each planted error is judged on a record of its own, and there are 14 more.
 

@@ -1,6 +1,6 @@
 # ports-38: under a flood of one client's look-ups, almost none was answered
 
-**How it showed.** In [runs from outside](../../results/promise-runs.md#protocol-version-4) on starved cores, seeds 44003 and 44015. A client polled 26,000 expired ids with a timeout of 4 s, and got under 10 answers a second.
+**How it showed.** In runs from outside (`git show 57083689:results/promise-runs.md`) on starved cores, seeds 44003 and 44015. A client polled 26,000 expired ids with a timeout of 4 s, and got under 10 answers a second.
 
 **Causes.**
 

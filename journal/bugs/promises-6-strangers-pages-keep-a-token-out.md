@@ -2,7 +2,7 @@
 
 Mended. It broke Q70.
 
-**How it showed.** In [the outside review's checker](../../results/promise-runs.md), 500 anonymous connections each asked for 20 pages of 1,024 records with proofs, or for the log's stream, and read nothing.
+**How it showed.** In the outside review's checker (`git show 57083689:results/promise-runs.md`), 500 anonymous connections each asked for 20 pages of 1,024 records with proofs, or for the log's stream, and read nothing.
 They came from loopback, so they counted as 500 strangers, with the limits of a public port. Meanwhile a client with a token asked for the status on new connections, and waited 5 s each time.
 At ac13dcf it got no answer in 4 of 4 tries. With the fix for ports-18 and the rules for short CPU, it got none in 3 of 4. Receipts went on. On an idle machine the same run had passed.
 

@@ -399,7 +399,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   "pending", three of them within 20 ms. That is not final, but a retry should get the first receipt.
 - **Cause:** every second the door ends the waits whose deadline is long past. Such a retry is overdue
   from the start, so a sweep could end its wait while its receipt was being read from the disk.
-- **Found by:** [an independent check](../../results/independent-check-earlier.md), at d9089b9.
+- **Found by:** an independent check (`git show 57083689:results/independent-check-earlier.md`), at d9089b9.
 - **Fix:** no wait is ended by the first sweep that it meets.
 
 ## The lab's relay could be given a port that was taken
@@ -420,7 +420,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 - **Cause:** two. A read that was under way had its 2 s run out during the freeze, and after a timeout
   the archive is left alone for 8 s. And signatures that were merely out of reach were taken for lost,
   so the retry was left to wait while they were gathered again.
-- **Found by:** [an independent check](../../results/independent-check-earlier.md). Four freezes of two
+- **Found by:** an independent check (`git show 57083689:results/independent-check-earlier.md`). Four freezes of two
   validators reproduced it: 861 of 12,418 retries just after a thaw got no receipt, and with the first
   fix none of 13,689. `cargo test -p tidewater-archive frozen` and
   `cargo test -p tidewater --test history an_outage` hold the two halves.
@@ -529,7 +529,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
   effect. A client that signed anew, as that answer allows, would have paid twice.
 - **Cause:** answers were matched to a request by id, which leaves the signature out. If the same request
   held a badly signed copy, and no receipt came within `wait_ms`, the copy's refusal went to both.
-- **Found by:** [an independent check](../../results/independent-check-earlier.md), at 3377ba5;
+- **Found by:** an independent check (`git show 57083689:results/independent-check-earlier.md`), at 3377ba5;
   `cargo test -p tidewater --test end_to_end badly_signed_copy`.
 - **Fix:** an id is called badly signed only once every copy of it in the request has been.
 - **The SDKs had the same bug,** found by reading. They now send a copy with other bytes once the first is refused.
@@ -609,7 +609,7 @@ fixed turns at elections. `git show 77cd891:docs/bugs.md` has their entries. Old
 
 - **Symptom:** with 10 validators on three CPUs, all were frozen for 1.5 s, and 1.5 s later the next three leaders were
   killed. The next receipt took 10.5 s. Three earlier runs of the same steps had taken 2.2 s at most.
-- **Found by:** [an independent check](../../results/independent-check-earlier.md) at 4a7e920. The simulator does not show it.
+- **Found by:** an independent check (`git show 57083689:results/independent-check-earlier.md`) at 4a7e920. The simulator does not show it.
 - **Likely cause:** checks and syncs that spanned the freeze stretched everyone's patience, and with the leader dead
   no new ones came to shrink it.
 - **Fix:** a leader that answers no pings gets at most 2.25 s, a freeze counts as one measurement, and a stale one is
