@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 100 hosts](where-the-time-goes.md#what-stands-in-the-way) with a third down, a starved survivor got its pushes a second late, and every certificate waited for it. Yet it measured a wait of under 0.4 s, and 0.3 of its cores were idle.
+[On 100 hosts](where-the-time-goes.md#what-stood-in-the-way-then) with a third down, a starved survivor got its pushes a second late, and every certificate waited for it. Yet it measured a wait of under 0.4 s, and 0.3 of its cores were idle.
 
 ## The cause
 

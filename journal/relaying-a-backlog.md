@@ -5,7 +5,7 @@
 ## The problem
 
 On 100 hosts at 150,000 transfers a second, a third that returned after 15 s fetched 17 to 40 MB/s each, while the log grew by 75. Their execution lag grew from 19 to 31 s until the runs ended.
-[We took that](where-the-time-goes.md#what-stands-in-the-way) to mean that they never catch up, and that restarts in waves would leave no quorum. **Both were wrong.**
+[We took that](where-the-time-goes.md#what-stood-in-the-way-then) to mean that they never catch up, and that restarts in waves would leave no quorum. **Both were wrong.**
 
 A returner gets new batches by push, so it must fetch only what it missed. In those same samples the number of batches that it lacked fell steadily, by nearly 2% a second. Only the age of its last executed block grew.
 In a longer run on faster hosts, 29 of 33 caught up under the full load, the median one after 59 s. Waves of ten passed there too, with no change.

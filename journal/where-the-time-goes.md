@@ -253,19 +253,165 @@ A third killed and hosts 16, 38 and 73 starved, on Zen 4:
 | share of the time that the disk is busy | 0.18 | 0.18 / 0.23 / 0.31 | 0.10 | 0.12 | 0.16 | 0.31 | 0.23 |
 | GB a second read and written | 0.26 | 0.27 / 0.29 / 0.29 | 0.13 | 0.14 | 0.26 | 0.20 | 0.19 |
 
-## The third table: the release
-
-The question: with the code that we release, do 100 hosts carry the full load for five minutes with a third down and three survivors at half of their CPU, and at what p99? What do they do in the other cases of our targets, and against 5a038357? One machine carries a tenth of that load.
-A second set of hosts then answers what packets of 1,500 bytes and their loss cost, which the relays of one machine cannot show.
-
-## What stands in the way
+### What stood in the way then
 
 1. **A starved survivor cannot take in the bytes in time.** Its push comes 1,033 ms late, where the median host's comes 54 ms late, and the certificate waits for it. Host 16 had 4 to 57 MB received and not yet dealt with, and stopped reading authors' lanes in most seconds.
    The wait that it measured was mostly under 0.4 s, so its window did not shrink. Every validator must receive, hash and sync all 75 MB a second. On that host the lanes and the log take 0.29 cores, and the tunnel 0.66 of the 1.95 that are left.
    It also spends 0.15 on execution, chunks and cuts, and still answers clients and signs 23 bundles a second. Its threads wait for a core eleven times as long as they run. A machine without a tunnel would have a third more for the validator.
 2. **Without IFMA, 150,000 a second is nearly all that 4 shared vCPUs carry.** Their ceiling was 157,000, with 0.35 cores idle. With a third down, the window then lasts for just one trip of 1.8 s, while 0.7 cores are idle.
 3. **CPU fell by 8%, and not by 35%:** 1.46 cores against 1.59, in one run each. Signatures and pairings take 2.9 µs a transfer, the batch lanes 1.6, execution 1.0, the core and the log 0.8 each, and the control lanes 0.7.
-4. **Those who return do not catch up under this load.** On Zen 3 they fetched 17 MB a second. On both kinds, the lag of the two that we looked at grew from 19 to about 31 s.
+4. **Those who return had not caught up when the runs ended.** On Zen 3 they fetched 17 MB a second. On both kinds, the lag of the two that we looked at grew from 19 to about 31 s. We took that for never, [which was wrong](relaying-a-backlog.md).
 
 Our wrong guess: we expected the first table's latch to be the whole trouble. With it gone, the stop at the crash is 2 to 3 s in place of 5 to 7, and the next limit is the slow host's intake.
-Time ran out before restarts in waves, a change of keys, withholders, and packets of 1,500 bytes with loss. None has run on hosts with this code.
+Time ran out before restarts in waves, a change of keys, withholders, and packets of 1,500 bytes with loss.
+
+## The third table: the release
+
+The question: with the code that we release, do 100 hosts carry the full load for five minutes with a third down and three survivors at half of their CPU, and at what p99? What do they do in the other cases of our targets, and against 5a038357? One machine carries a tenth of that load.
+A second set of hosts then answers what packets of 1,500 bytes and their loss cost, which the relays of one machine cannot show.
+
+We got two sets of 100 hosts, and **the set mattered more than any change that we made.** The release, 2ddc45d4, ran only on the worse one.
+
+| | build | a calm validator | hosts that lose over 1.5 cores, in a few seconds | disks |
+|---|---|--:|--:|---|
+| Zen 5 | 57083689, and trials on it | 1.1 to 1.2 cores | 2 to 4 of 67 | no such stop |
+| Zen 4 | 2ddc45d4 | 1.5 cores | 5 to 17 of 67 | single ones stall for 6 to 32 s |
+
+*Slowed* means the lab's `slow-cpu` at 50% on three survivors. 5a038357's lab lacks that fault, so a script sent the same signals. *Starved* is the real-time loop, as above.
+What was carried counts from second 11, and the waits of the acked from second 5. Deadlines of 20 s cap them. The runs with tables of phases ran the node inside the lab's program, and so did all on Zen 5 but the calm one.
+
+| Zen 4, 2ddc45d4 | lasted, s | carried a second | p50 / p99 ms | five trips | times that limit | longest gap, s | 5a038357, same seed |
+|---|--:|--:|--:|--:|--:|--:|---|
+| calm | 30 | all, on 1.54 cores | 755 / 1,580 | 434 / 518 | 1.7 / 3.1 | 0.6 | 736 / 1,614, on 1.55 |
+| a third killed, three slowed | 307 | **69,000** | 5,251 / 20,644 | 628 / 682 | **8 / 30** | **13.1: breaks P6** | |
+| the same again | 60 | **93,000** | 7,270 / 19,382 | 628 / 682 | **12 / 28** | 8.1 | 75,000 |
+| a third killed, three starved | 32 | **111,000** | 4,190 / 14,819 | | | 1.7 | |
+| a third killed, and nothing else of ours | 32 | **70,000** | 7,930 / 20,775 | 594 / 682 | **13 / 30** | 6.0 | |
+| a third back after 15 s, three slowed | 50 | **139,000** | 2,564 / 13,304 | | | 2.4 | |
+| a third killed, three slowed, 75,000 offered | 50 | all | 1,315 / 4,129 | | | 2.7 | |
+| the same with 40,000 | 45 | all | 1,031 / 2,546 | | | 1.4 | |
+| 450,000 offered, with deadlines of 10 s | 15 | 215,000 from second 5 | 1,464 / 3,287 | 434 / 518 | 3.4 / 6 | 0.6 | |
+| `--books 1` | 18 | **137,000,** on 1.61 cores | 1,313 / 3,676 | 434 / 518 | 3.0 / 7 | 0.5 | |
+
+5a038357's run with a third killed lasted 40 s. Over the same seconds, our two runs carried 147,000 and 100,000, and lost more to other tenants than it did. [Maintenance and withholders](maintenance-on-hosts.md) have an entry of their own.
+At 75,000 and 40,000, the median second had a p99 of 1.7 and 1.3 s, and no disk stalled. Refusals under overload took 431 / 2,073 ms.
+In these runs every host's check finished, and none found a wrong answer.
+
+| Zen 5 | build | lasted, s | carried a second | p50 / p99 ms | longest gap, s | a second's p99 at the end |
+|---|---|--:|--:|--:|--:|--:|
+| calm | with [the new intake](a-starved-members-intake.md) and "bunches" | 20 | all, on 1.20 cores | 615 / 893 | 0.4 | 0.9 s |
+| a third killed, three slowed | 57083689 | 35 | all | 2,253 / 5,329 | 2.1 | 2.3 to 3.5 s |
+| a third killed, three starved by 60% | 57083689 | 35 | all | 4,923 / 10,879 | 4.1 | 1.6 s, falling |
+| a third killed, three starved by 65% | with the new intake | 28 | all | 1,336 / 3,824 | 0.5 | 1.3 to 1.7 s |
+| a third back after 15 s | 57083689 | 100 | all | 753 / 2,253 | 1.6 | 0.9 s |
+
+That entry has the other trials on Zen 5, one of which carried only 125,000.
+
+### Packets of 1,500 bytes
+
+31 hosts like the Zen 4 ones ran 2ddc45d4 without faults, with an even load of 20,000 a second for 20 s. We chose that rate from an earlier visit, and did not look for their ceiling. All was carried, and every check finished and found nothing.
+
+| packets lost, each way | p50 / p99 ms | cores |
+|---|--:|--:|
+| none | 565 / 861 | 1.17 |
+| 0.1% | 566 / 948 | 1.16 |
+| 1% | 775 / 1,226 | 0.86 |
+
+### The run that broke P6
+
+From second 100 to 132, host 99's disk was busy all the time, but wrote only 1 to 22 MB a second. Its syncs took 4 to 7 s. With 33 dead it was needed, so no receipt came for 13.1 s, and next to none for 38 s.
+So a 34th validator had in effect failed. The lab knows only of the faults that it causes, and reports P6 as broken. We leave that verdict as it is. The shorter stops, around seconds 88, 180 to 208 and 292, each match such a stall on host 77, 41, 70 or 19.
+
+We may have made this worse. Five minutes of archive did not fit on the root volume, so a script copied its oldest 5 GB to a second volume on the same disk, until about second 250.
+But the two short runs without that copying had such a stall too, of 6 and 8 s. We do not know whether our own 0.3 to 0.4 GB a second provokes them. 5a038357 had none in its 40 s. Before the first stall, seconds 11 to 85 carried 120,000.
+
+### Calm, on Zen 4
+
+| mean ms | in all | to the seal | to the proposal | to the commit | to the results | to the receipt |
+|---|--:|--:|--:|--:|--:|--:|
+| typical | 755 | 82 | 287 | 343 | 29 | 14 |
+| slowest 1% | 1907 | 671 | 312 | 569 | 310 | 44 |
+
+| ms since the seal | half / 90% / last | the limit | its own delay: half / 90% / last | that last, at p99 | most often that last |
+|---|--:|--:|--:|--:|--:|
+| push arrived | 98 / 168 / 5663 | 60 / 118 / 142 | 18 / 56 / 5567 | 18706 | 22 (71%), 4 (21%), 10 (6%) |
+| checked | 102 / 176 / 7977 | 60 / 118 / 142 | 2 / 13 / 183 | 20045 | 2 (22%), 10 (15%), 22 (14%) |
+| synced | 111 / 205 / 8025 | 60 / 118 / 142 | 7 / 34 / 682 | 6099 | 2 (29%), 10 (21%), 4 (14%) |
+| sent the statement | 145 / 216 / 433 | 60 / 118 / 142 | 34 / 71 / 83 | 2554 | 22 (5%), 71 (4%), 64 (3%) |
+| the leader had it | 216 / 297 / 543 | 124 / 194 / 232 | 5 / 22 / 95 | 4323 | 22 (18%), 4 (8%), 78 (7%) |
+| certificate | 239 / 239 / 239 | 150 / 150 / 150 |  |  |  |
+| proposed | 271 / 271 / 271 | 150 / 150 / 150 | 28 / 28 / 28 | 129 | 36 (100%) |
+| proposal arrived | 349 / 379 / 6127 | 210 / 234 / 241 | 12 / 42 / 5804 | 8590 | 22 (77%), 4 (10%), 78 (6%) |
+| voted | 370 / 424 / 831 | 210 / 234 / 241 | 18 / 56 / 271 | 2665 | 10 (24%), 4 (18%), 2 (17%) |
+| executed | 394 / 1895 / 26350 | 210 / 234 / 241 | 23 / 732 / 22720 | 25371 | 10 (86%), 4 (9%), 22 (4%) |
+| sent the commit vote | 488 / 562 / 1006 | 300 / 344 / 374 | 22 / 80 / 519 | 4416 | 4 (27%), 10 (18%), 2 (18%) |
+| committed | 613 / 660 / 6599 | 414 / 441 / 446 | 14 / 56 / 6019 | 10350 | 22 (98%), 10 (1%), 4 (1%) |
+| had the results' signatures | 637 / 1906 / 26468 | 414 / 441 / 446 | 19 / 1237 / 22928 | 25920 | 10 (74%), 22 (26%) |
+
+| cores | mean | half / 90% / most | host 22 | host 10 | host 4 | host 2 | host 78 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| the validator, computing | 1.16 | 1.20 / 1.34 / 1.37 | 0.53 | 0.68 | 0.76 | 0.99 | 0.89 |
+| the validator's links | 0.38 | 0.36 / 0.45 / 0.62 | 0.62 | 0.51 | 0.45 | 0.42 | 0.39 |
+| the bank's client | 0.10 | 0.09 / 0.14 / 0.22 | 0.12 | 0.13 | 0.20 | 0.18 | 0.14 |
+| other programs and the kernel | 0.99 | 1.11 / 1.25 / 1.35 | 0.16 | -0.04 | -0.06 | 1.15 | 0.16 |
+| stolen by other machines | 0.58 | 0.39 / 1.64 / 2.52 | 2.21 | 2.52 | 2.44 | 0.52 | 2.14 |
+| idle, waiting for the disk | 0.08 | 0.07 / 0.09 / 0.28 | 0.03 | 0.03 | 0.02 | 0.28 | 0.04 |
+| idle, waiting for peers | 0.71 | 0.70 / 1.09 / 1.38 | 0.29 | 0.15 | 0.15 | 0.45 | 0.23 |
+| the validator's threads that wait for a core | 5.48 | 5.53 / 8.02 / 10.29 | 5.50 | 8.89 | 9.18 | 6.16 | 9.33 |
+| share of the time that the disk is busy | 0.28 | 0.28 / 0.36 / 0.45 | 0.28 | 0.35 | 0.37 | 0.44 | 0.38 |
+| GB a second read and written | 0.36 | 0.40 / 0.42 / 0.43 | 0.08 | 0.10 | 0.11 | 0.23 | 0.16 |
+
+The rest of the network does not wait for hosts 4, 10 and 22, which lose over half of their CPU and fall up to 26 s behind. "Other programs" is a difference of counters, and is not exact on such hosts.
+
+### A third killed and hosts 61, 92 and 99 slowed, on Zen 4
+
+This is the run of 60 s.
+
+| mean ms | in all | to the seal | to the proposal | to the commit | to the results | to the receipt |
+|---|--:|--:|--:|--:|--:|--:|
+| typical | 8663 | 6349 | 973 | 1112 | 131 | 97 |
+| slowest 1% | 20407 | 16820 | 1114 | 2266 | 86 | 121 |
+
+| ms since the seal | half / 90% / last | the limit | its own delay: half / 90% / last | that last, at p99 | most often that last |
+|---|--:|--:|--:|--:|--:|
+| push arrived | 107 / 165 / 357 | 60 / 118 / 142 | 25 / 68 / 296 | 1357 | 8 (33%), 38 (8%), 9 (8%) |
+| checked | 114 / 185 / 457 | 60 / 118 / 142 | 3 / 25 / 140 | 1230 | 8 (20%), 93 (5%), 37 (5%) |
+| synced | 124 / 207 / 703 | 60 / 118 / 142 | 7 / 27 / 183 | 7758 | 8 (23%), 94 (12%), 90 (12%) |
+| sent the statement | 165 / 264 / 750 | 60 / 118 / 142 | 41 / 82 / 114 | 8013 | 46 (6%), 85 (6%), 53 (5%) |
+| the leader had it | 257 / 373 / 861 | 124 / 200 / 230 | 8 / 23 / 80 | 3299 | 8 (17%), 37 (9%), 66 (6%) |
+| certificate | 833 / 833 / 833 | 230 / 230 / 230 |  |  |  |
+| proposed | 920 / 920 / 920 | 230 / 230 / 230 | 82 / 82 / 82 | 704 | 1 (63%), 57 (13%), 46 (7%) |
+| proposal arrived | 1006 / 1050 / 1209 | 290 / 338 / 344 | 9 / 22 / 124 | 788 | 8 (27%), 94 (14%), 37 (10%) |
+| voted | 1019 / 1082 / 1377 | 290 / 338 / 344 | 14 / 45 / 166 | 7778 | 8 (20%), 90 (15%), 41 (11%) |
+| executed | 1140 / 1446 / 8658 | 290 / 338 / 344 | 76 / 324 / 7326 | 12722 | 8 (55%), 41 (34%), 94 (11%) |
+| sent the commit vote | 1475 / 1535 / 1688 | 452 / 472 / 514 | 39 / 85 / 212 | 7866 | 8 (22%), 66 (11%), 37 (11%) |
+| committed | 1887 / 1952 / 2124 | 628 / 675 / 682 | 31 / 61 / 150 | 620 | 8 (31%), 41 (11%), 10 (10%) |
+| had the results' signatures | 2006 / 2239 / 8661 | 628 / 675 / 682 | 130 / 216 / 6307 | 12206 | 8 (55%), 41 (29%), 94 (15%) |
+
+| cores | mean | half / 90% / most | host 8 | host 41 | host 94 | host 37 | host 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| the validator, computing | 0.80 | 0.80 / 0.86 / 0.93 | 0.78 | 0.78 | 0.84 | 0.81 | 0.77 |
+| the validator's links | 0.24 | 0.24 / 0.28 / 0.31 | 0.28 | 0.24 | 0.22 | 0.23 | 0.25 |
+| the bank's client | 0.14 | 0.13 / 0.18 / 0.28 | 0.16 | 0.15 | 0.28 | 0.14 | 0.16 |
+| other programs and the kernel | 0.73 | 0.77 / 0.88 / 0.99 | 0.39 | 0.29 | 0.50 | 0.15 | 0.31 |
+| stolen by other machines | 0.57 | 0.37 / 1.41 / 2.15 | 1.53 | 1.96 | 1.29 | 2.15 | 1.96 |
+| idle, waiting for the disk | 0.08 | 0.07 / 0.08 / 0.72 | 0.04 | 0.05 | 0.08 | 0.06 | 0.05 |
+| idle, waiting for peers | 1.46 | 1.54 / 1.94 / 2.12 | 0.80 | 0.53 | 0.78 | 0.45 | 0.50 |
+| the validator's threads that wait for a core | 3.17 | 2.90 / 5.05 / 6.98 | 6.98 | 5.28 | 5.00 | 6.28 | 6.10 |
+| share of the time that the disk is busy | 0.19 | 0.17 / 0.29 / 0.42 | 0.22 | 0.30 | 0.28 | 0.33 | 0.30 |
+| GB a second read and written | 0.26 | 0.26 / 0.28 / 0.30 | 0.20 | 0.26 | 0.26 | 0.23 | 0.24 |
+
+So the median survivor computes for 23% of its time, sends for 25%, loses 9% to other tenants, waits for the disk for 2%, and waits for peers for 39%. None of the five that were most often last is one that we slowed.
+
+## What stands in the way
+
+1. **With a bare quorum, every step waits for whichever host is worst just then.** The median host has synced a batch 124 ms after its seal, and the last after 703 ms. The certificate takes 833 ms, where the wire needs 230. From the proposal to the commit takes 967 ms, against 398.
+   The last are hosts that lose 1.3 to 2.2 cores, and they change every few seconds. A trip of 2 s is too long for the windows, so a queue forms before the seal (6.3 s), while the median host has 1.5 idle cores. No work can be moved off such a host, since its signature is needed for every byte.
+2. **One survivor's disk stops everybody.** It must sync each batch and each vote. The log shares that disk with chunks, cuts and the archive, so 75 MB a second of transfers become 400 MB of reads and writes. We have not tried a disk of its own for the log.
+3. **The crash itself costs 1 to 8 s.** In the worst case on Zen 5, one host was 4 s behind before it became needed, and two rounds failed. Even where the p99 settles near 1.5 s, the first seconds have 4 to 7 s.
+4. **CPU has not fallen:** 1.54 cores against 1.55, where the last visit had 1.46 against 1.59, and the roofline is 0.4. Other tenants took more in our run, which costs CPU too. Signatures and pairings take 2.9 µs a transfer (3.1 before), the batch lanes 2.0 (1.6), chunks, cuts and the archive 1.2 (1.2), execution 1.0, and the core and the log 0.8 each.
+5. **Those who return catch up only on spare cores.** On Zen 5 the median one took 59 s after an absence of 15 s, and clients had 1.0 to 1.9 s meanwhile. Its peers' budget for serving is the limit there, and [relaying](relaying-a-backlog.md) did not reliably help. On Zen 4 none had caught up after 28 s.
+
+Our wrong guess: after the second table we expected [the slow host's intake](a-starved-members-intake.md) to be the last trouble. It was real, and the last push is now 296 ms late in place of 1,033, on other hosts.
+But 57083689 did not run on the worse set, so we cannot say whether that change helps or hurts there.
+We also took three hosts at half of their CPU for the hard case. On Zen 4 the run with no slowing of ours was among the worst.
