@@ -270,7 +270,7 @@ Time ran out before restarts in waves, a change of keys, withholders, and packet
 The question: with the code that we release, do 100 hosts carry the full load for five minutes with a third down and three survivors at half of their CPU, and at what p99? What do they do in the other cases of our targets, and against 5a038357? One machine carries a tenth of that load.
 A second set of hosts then answers what packets of 1,500 bytes and their loss cost, which the relays of one machine cannot show.
 
-We got two sets of 100 hosts, and **the set mattered more than any change that we made.** The release, 2ddc45d4, ran only on the worse one.
+We got two sets of 100 hosts, and **the set seems to matter more than any change that we made.** The release, 2ddc45d4, ran only on the worse one.
 
 | | build | a calm validator | hosts that lose over 1.5 cores, in a few seconds | disks |
 |---|---|--:|--:|---|

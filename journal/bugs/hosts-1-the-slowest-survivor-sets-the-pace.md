@@ -12,7 +12,7 @@ A starved host takes its usual short waits for a queue. It measures its capacity
 
 **The stops.** [On 31 real hosts](../a-third-down-on-hosts.md), three runs of six stopped for up to 6 s: a survivor was 3 s or more behind at the crash. [It held back what a quorum had granted](../a-needed-member.md), and that is mended. `survivors_that_could_not_keep_up_before_the_crash_soon_carry_the_load` has the case.
 
-**What is left.** No real run has met 1.5 s. 100 hosts that were nearly full when calm carried 113,000, against 65,000 before.
+**What is left.** No real run has met 1.5 s. [With the release](../where-the-time-goes.md#the-third-table-the-release), 100 crowded hosts carried 69,000 to 111,000, at a p99 of 15 to 21 s. In the longest run a survivor's disk stalled, and no receipt came for 13 s, which breaks P6. Quicker hosts carried all of the load with nearly the same code.
 In the simulator, a batch still takes 0.5 s to be ordered and 0.4 s to be committed, because every statement and vote must cross a host whose cores are taken half of the time. That leaves little of 1.5 s for the tail.
 
 **Tests.** `the_load_is_carried_in_time_with_a_third_down_and_three_starved_survivors` has 13 validators at 120,000 a second, and has lost its mark.
