@@ -45,3 +45,6 @@ We chose both orders beforehand. Each machine goes on until its time is up, and 
 | ours | the five with a mark: `partition`, `replay`, `handovers-liars`, `handovers-crashes`, `overload`. Then `no-faults`, `liars`, `all-lose-power`, `rotate-keys`, `leaders-equivocate`, `read-history`, `replace-all`, `partition-no-quorum`, `wipe`, `rollback`, `flood`, `handovers-sleeper`, `leaders-lose-power`, `lose-marks`, `partition-one-way`, `full-disk`, `wipe-in-turn` |
 | the other | `leaders-crash`, `withhold`, `leaders-censor`, `forge`, `slow-cpu`, `lie-to-clients`, `leaders-pause`, `one-more-restarts`, `leaders-stall`, `swap-data`, `leaders-silent`, `steer-fetches`, `leaders-split-votes`, `corrupt-disk`, `leaders-drag`, `slow-disk`, `leaders-stretch-patience`, `one-validator`, `clock-skew`, `loss`, `tiny-batches` |
 | neither | `flood-within-cap`, `junk-parcels` and `costly-parcels`, whose junk fills the memory |
+
+**The answer is yes, but for one run.** [The results](../results/faults/README.md) have the rows. The other machine's host withheld most of its cores at first, and its first run, `leaders-crash`, acked 59%. A control without faults then had a median of 9 s, against 1.1 s on ours.
+From the fifth run on, at most four cores were withheld. Our wrong guess was that a fresh machine is a quiet one: the control should have come first.

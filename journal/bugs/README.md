@@ -194,6 +194,8 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [campaign-40: in a partition among 100, a client waited over 10 s](campaign-40-a-wait-in-a-partition.md): **open**
 - [campaign-41: under replays among 100, up to 3.6% of transfers were not acked](campaign-41-replays-among-100.md): **open**
 - [hosts-1: with a third down, the slowest survivor sets the pace](hosts-1-the-slowest-survivor-sets-the-pace.md): **open**
+- [campaign-45: a change of members waits for archives, and then for restores](campaign-45-a-change-waits-for-archives.md): **open**
+- [campaign-46: under siege, a client without a token waited 12 s](campaign-46-a-stranger-under-siege.md): **open**
 - [campaign-43: a member with late syncs stays 20 s behind for as long as it is busy](campaign-43-late-syncs-put-execution-off.md): **open**
 - [known-18: a refusal that waited for its poll took everybody's room](known-18-a-waiting-refusal-took-the-room.md)
 - [known-22: a quorum with old disks gives no receipts until it has caught up](known-22-a-quorum-with-old-disks.md): **open**

@@ -65,3 +65,8 @@ At 94aebc34, overload alone left 10.2 s without a receipt, in [one of three runs
 
 Two runs (`git show 57083689:results/faults/100-validators-1741fb0c.md`) kept a client waiting for 12.1 and 11.7 s, so that run has a mark too. In the first, no core was idle from the restart at 19 s on, and receipts only trickled until 28 s. We tried no fix.
 F16 also ended 2,588 transfers as busy in the first. Since it starts afresh after 5 s without a receipt, 34 were refused.
+
+## On the release, 2ddc45d4
+
+`handovers-liars` and `replay` [held](../../results/faults/README.md), once each, with waits of 8.4 and 5.9 s for one client. `handovers-crashes` filled 126 GB of memory, and has no verdict.
+On a machine whose host withheld most of its cores, `leaders-crash` acked 59%, and a client waited 25 s. That run has no mark, since a mark cannot name such a machine.

@@ -42,3 +42,7 @@ We built three variants: send trials as soon as a returner is seen; also allow f
 **Run.** `third-returns-100` in `scripts/campaigns/simulator-campaign run FOLDER --long` is expected to fail. A seed takes 6 GB and over eight minutes. We know no smaller case.
 
 **Review.** The mark hid the one figure that is judged after it: that all are ready within 30 s. It now demands that too, and excuses a p99 of under 2.8 s, where it excused up to 3 s. At 9a790e52 seed 0 gave 2.41 s, and all were ready after 24 s.
+
+**On the release it is far worse.** With the code of 2ddc45d4, seed 43000000 among 100 gave a p99 of 21.7 s after the return, and all were ready after 49 s. Every transfer was acked, and receipts never paused for over 1.1 s.
+The busiest validator sent 6.2 times the mean. We have not traced it, and do not know which commit since 7c47763a did it. The mark is as it was, so that part fails.
+Among 31, five fresh seeds held. At 57083689, seeds 1 and 2 gave 2.93 and 2.50 s, which their mark does not cover.

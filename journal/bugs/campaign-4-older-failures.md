@@ -77,3 +77,6 @@ In seed 44310004, one client polled 19,000 ids after a loop of power cuts. For t
 
 We tried no fix. By reading, a starved validator gives reads only their floor, and each call that its client gives up on takes a turn of that floor too. A higher floor would come out of the work that makes receipts.
 The look-ups are marked as [known-19](known-19-look-ups-on-starved-cores.md). The marks of campaign-4 cover the late receipts.
+
+**On the release, 2ddc45d4,** the overload among 100 on 8 vCPUs no longer broke P6: its longest gap was 6.4 s. It carried 3,252 a second of the easy load of 8,000, so it never recovered. Goodput was 61% of that, 21% of the transfers got no answer, and one client waited 18 s. That verdict has a mark beside the old one.
+`starved-dead-leader-300` acked everything with a p99 of 30 s, but failed in a new way: at the end, validator 201 had all blocks and still called itself behind. The checker files that under P2, which no mark may excuse. A run takes 20 minutes and 19 GB, and we have not traced it.

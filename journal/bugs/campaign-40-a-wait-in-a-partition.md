@@ -7,3 +7,5 @@
 **Cause.** Not traced. Each validator had a third of a core, as in campaign-1.
 
 **Mark.** `partition` with 100 in `scripts/campaigns/fault-campaign`, up to 11 s for a client and 3 s for the network. There is no smaller test. Two later runs (`git show 57083689:results/faults/100-validators-1741fb0c.md`) held, with waits of 4.9 and 5.1 s. No fix explains that, so the mark stays.
+
+**On the release, 2ddc45d4,** it held a third time, with 2.9 s.

@@ -64,3 +64,5 @@ With an outage of 4 s, `--slower 1.5` and 25 s, the failures are mostly those se
 | and an author that uses under a step of its window asks for half the time | 0.18, 0.19, 0.18% | | |
 
 We left the last row out, since we had not run it under overload.
+
+**On the release, 2ddc45d4,** one run on an idle Xeon held: 99.98% were acked, and no client waited over 5.9 s.

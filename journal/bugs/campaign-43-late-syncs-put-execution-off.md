@@ -13,3 +13,5 @@ Here the wait is the disk's latency. Nothing shortens it, so the delay grows to 
 The mend would be to count only what a write takes beyond the quickest recent one, as for pushes. That changes the course of every starved run, and we found this too late for a campaign on it.
 
 **Test.** `d22_a_member_whose_syncs_are_late_still_gets_whole_under_load` is marked. The campaign reports this finding under P2, which no mark of the campaign may excuse, so such a seed fails its part.
+
+**A second seed.** With 7 validators whose syncs are all late, seed 44000026 fails in the same words, with `--coded` and with `--books 0.6`. There a restored member restarts from a checkpoint every 22 s. It holds without `slow-syncs`. We take it for this bug, but did not trace it.

@@ -35,3 +35,5 @@ It stays until the run has held several times on an idle machine.
 
 **Since [one controller](../one-controller.md),** blocks follow the quorum's delay, and not the leader's own. Two runs of the burst then acked 41 and 64% more than the older code in turn, and answered every transfer. A third collapsed while the machine's host withheld CPU.
 One run of `scripts/campaigns/overload` missed only "a true capacity", so the mark stays.
+
+**On the release, 2ddc45d4,** one run answered every transfer and had normal waits after 2 s. It missed only its goodput: 76% of a capacity of 19,052, since the first 6 s of the burst carried about half. That verdict has a mark of its own.

@@ -19,3 +19,5 @@ The store's spare buffers grew by 13 MB once, after minute 10, and are bounded. 
 But an hour (`git show 57083689:results/old-history.md`) rose by 12%, and half an hour at 2,000 a second by 15%, most of it at the handover, on cores that other tests overloaded. We took no profile of the heap: that needs a build without our allocator.
 
 **No bug:** the connector never deletes its orders. They take disk and no memory, and no promise bounds its database. It must keep a row for each reference anyhow, to pay that once for ever, and only its orders know the rejections from before version 6.
+
+**On the release, 2ddc45d4,** an hour rose by 12% again: about 223 MB from minute 10 to 45, 241 from then to 55, and 273 in the last five, when a hundred other validators shared its cores. Forty minutes at 57083689 stayed between 220 and 236 MB from minute 14 on.
