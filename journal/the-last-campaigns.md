@@ -47,4 +47,4 @@ We chose both orders beforehand. Each machine goes on until its time is up, and 
 | neither | `flood-within-cap`, `junk-parcels` and `costly-parcels`, whose junk fills the memory |
 
 **The answer is yes, but for one run.** [The results](../results/faults/README.md) have the rows. The other machine's host withheld most of its cores at first, and its first run, `leaders-crash`, acked 59%. A control without faults then had a median of 9 s, against 1.1 s on ours.
-From the fifth run on, at most four cores were withheld. Our wrong guess was that a fresh machine is a quiet one: the control should have come first.
+From the fifth run on, one to eight cores were withheld. Our wrong guess was that a fresh machine is a quiet one: the control should have come first.
