@@ -32,3 +32,4 @@ Validators with wrong clocks against the outboxes. Books from a real bucket, or 
 - **A member that catches up** reports a wait that it does not have, and can serve backlogs with no budget. [Both were seen on hosts](relaying-a-backlog.md#what-is-left).
 - **A power loss of all four, on a starved machine.** `acks_survive_a_power_loss_everywhere_and_disks_that_forget` once had no receipt for 10.7 s, with 170 runnable threads on 32 cores. In 20 starved runs each, the median gap was 6.0 s at b23c384e and 5.8 s later, and the worst 8.6 and 11.2 s. We did not trace it. It may be known-26.
 - For a moment after a restart, the gauge `execution_age_seconds` read decades on hosts.
+- At 57083689, `sim --validators 4 --seeds 41000114 --wide --coded` had a gap of 13.2 s (P6). The seed takes another course since, and holds. We did not trace it.
