@@ -16,10 +16,14 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn all() -> &'static [Self] {
-        static FILE: LazyLock<BTreeMap<String, Vec<Scenario>>> = LazyLock::new(|| {
+        #[derive(Deserialize)]
+        struct File {
+            scenarios: Vec<Scenario>,
+        }
+        static FILE: LazyLock<File> = LazyLock::new(|| {
             serde_json::from_str(include_str!("../../../../../sdk/once.json")).unwrap()
         });
-        &FILE["scenarios"]
+        &FILE.scenarios
     }
 }
 
