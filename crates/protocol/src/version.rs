@@ -8,7 +8,9 @@ use crate::{AddedParameter, Configuration};
 /// The oldest protocol version. This build verifies its proofs and replays its history.
 pub const FIRST_VERSION: u32 = 1;
 /// The newest protocol version in which this build votes, and with which it founds networks.
-pub const NEWEST_VERSION: u32 = 7;
+pub const NEWEST_VERSION: u32 = 8;
+/// The oldest protocol version in which this build takes payments (G18).
+const FIRST_PAYING_VERSION: u32 = 6;
 
 /// The rules in which versions of the protocol differ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,8 @@ pub struct Rules {
     pub told_releases: bool,
     /// A currency can let only its issuer open accounts (E34), and let it seize (E35).
     pub issuers_powers: bool,
+    /// The configuration counts the losses that members have accepted (G15).
+    pub counted_losses: bool,
 }
 
 impl Rules {
@@ -78,6 +82,8 @@ impl Rules {
             books: version >= 7,
             told_releases: version >= 7,
             issuers_powers: version >= 7,
+
+            counted_losses: version >= 8,
         }
     }
 }
@@ -91,6 +97,7 @@ impl AddedParameter {
             Self::MaxHolds => 4,
             Self::CodeAfterMs => 5,
             Self::IssuerOpens(_) | Self::IssuerSeizes(_) => 7,
+            Self::AcceptedLosses => 8,
         }
     }
 }
@@ -116,9 +123,10 @@ impl Configuration {
         self.version <= newest
     }
 
-    /// Whether such a build takes no payments in it. It takes them in its two newest versions (G18).
+    /// Whether such a build takes no payments in it. It takes them from version 6, and
+    /// always in its two newest versions (G18).
     pub fn only_upgrades_with(&self, newest: u32) -> bool {
-        self.version < newest.saturating_sub(1)
+        self.version < newest.saturating_sub(1).min(FIRST_PAYING_VERSION)
     }
 
     /// Whether only an earlier release votes in its epoch.

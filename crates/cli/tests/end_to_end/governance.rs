@@ -181,7 +181,7 @@ fn a_bad_proposal_gets_a_clear_error_and_changes_nothing() {
         ("--remove validator-0 --remove validator-1", "only 2 members would stay, and 3 must"),
         ("--set max_deadline_ahead_ms=5", "max_deadline_ahead_ms must be from 10000"),
         ("--set speed=5", "names no parameter"),
-        ("--raise-version 7", "the version is 7 already"),
+        ("--raise-version 8", "the version is 8 already"),
         ("--admit localnet/genesis.json", "is not an application"),
         ("", "name a change"),
     ];
@@ -304,7 +304,7 @@ fn a_running_member_is_removed_against_its_will_and_its_console_says_so() {
     browser.expect("#governance h2", "Epoch 1");
     browser.expect("#state", "Not a member");
 
-    folder.run("governance draft --raise-version 8 --out next.json");
+    folder.run("governance draft --raise-version 9 --out next.json");
     let key = "localnet/validator-0/governance.key";
     folder.run(&format!("governance sign next.json --key {key} --out next.sig"));
     let shown = folder.run("governance show next.json next.sig").output;

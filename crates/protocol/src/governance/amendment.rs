@@ -208,6 +208,12 @@ impl Change {
                 {
                     return Err(unworkable("code_after_ms is missing: coded history stays coded"));
                 }
+                let losses = next.accepted_losses();
+                if parameters.get(AddedParameter::AcceptedLosses) != losses {
+                    return Err(unworkable(format!(
+                        "accepted_losses is {losses}, and no amendment changes it; draft this again"
+                    )));
+                }
                 check_rooms(parameters, next)?;
                 next.parameters = parameters.clone();
             }

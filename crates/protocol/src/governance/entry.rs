@@ -179,6 +179,7 @@ impl GovernanceEntry {
         let is_about_coding = matches!(self, Self::Keeps(_)) || sets(AddedParameter::CodeAfterMs);
         (configuration.is_early() || !self.is_early())
             && (configuration.rules().holds || !sets(AddedParameter::MaxHolds))
+            && (configuration.rules().counted_losses || !sets(AddedParameter::AcceptedLosses))
             && (configuration.rules().coding || !is_about_coding)
             && (configuration.rules().issuers_powers
                 || set.iter().all(|it| it.currency().is_none()))

@@ -18,6 +18,8 @@ use crate::{Currency, codec};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub enum AddedParameter {
+    /// How many losses the members have accepted (G15). No amendment changes it. From version 8.
+    AcceptedLosses,
     /// A chunk is coded once it is so old (X2). Unless it is set, none ever is. From version 5.
     CodeAfterMs,
     /// A cut ends when its blocks and their batches have so many bytes.
@@ -37,7 +39,7 @@ pub enum AddedParameter {
 }
 
 impl AddedParameter {
-    /// Every one that names no currency.
+    /// Every one that the members may set, and that names no currency.
     pub const ALL: [Self; 6] = [
         Self::CodeAfterMs,
         Self::CutBytes,
@@ -59,7 +61,7 @@ impl AddedParameter {
     pub fn default_value(self) -> u64 {
         match self {
             Self::MaxHolds => 100_000,
-            Self::IssuerOpens(_) | Self::IssuerSeizes(_) => 0,
+            Self::AcceptedLosses | Self::IssuerOpens(_) | Self::IssuerSeizes(_) => 0,
             _ => *self.workable().end(),
         }
     }
@@ -68,6 +70,7 @@ impl AddedParameter {
     /// validators plan their memory and their disks for the largest cut.
     pub(crate) fn workable(self) -> RangeInclusive<u64> {
         match self {
+            Self::AcceptedLosses => 1..=u64::MAX,
             // Up to a century, which stops all further coding.
             Self::CodeAfterMs => 10_000..=36_500 * 86_400_000,
             Self::CutBytes => 16 << 20..=256 << 20,
@@ -86,6 +89,7 @@ impl AddedParameter {
 impl fmt::Display for AddedParameter {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::AcceptedLosses => write!(out, "accepted_losses"),
             Self::CodeAfterMs => write!(out, "code_after_ms"),
             Self::CutBytes => write!(out, "cut_bytes"),
             Self::CutIntervalMs => write!(out, "cut_interval_ms"),
@@ -110,7 +114,8 @@ impl FromStr for AddedParameter {
         let currency = name.rsplit('_').next().and_then(|code| code.parse().ok());
         let powers =
             currency.into_iter().flat_map(|it| [Self::IssuerOpens(it), Self::IssuerSeizes(it)]);
-        let found = Self::ALL.into_iter().chain(powers).find(|it| it.to_string() == name);
+        let mut known = Self::ALL.into_iter().chain([Self::AcceptedLosses]).chain(powers);
+        let found = known.find(|it| it.to_string() == name);
         found.ok_or_else(|| UnknownParameter(name.into()))
     }
 }

@@ -60,6 +60,12 @@ impl Configuration {
         self.parameters.get(AddedParameter::IssuerSeizes(currency)) == 1
     }
 
+    /// How many losses the members have accepted (G15). The handover that raises it ends the blocks
+    /// that were kept: whatever a reader has seen after them is undone.
+    pub fn accepted_losses(&self) -> u64 {
+        self.parameters.get(AddedParameter::AcceptedLosses)
+    }
+
     /// The most accounts that credits may ever open, in all currencies together (E20).
     pub fn most_new_accounts(&self) -> u64 {
         u64::from(self.parameters.account_limit()) * self.currencies.len() as u64
@@ -102,6 +108,8 @@ impl Configuration {
             format!("the version must be at least {FIRST_VERSION}")
         } else if self.codes_history() && !self.rules().coding {
             "code_after_ms needs protocol version 5".into()
+        } else if self.accepted_losses() > 0 && !self.rules().counted_losses {
+            "accepted_losses needs protocol version 8".into()
         } else if let Some(power) = powers.clone().next().filter(|_| !self.rules().issuers_powers) {
             format!("{power} needs protocol version 7")
         } else if let Some(power) =

@@ -11,7 +11,7 @@ use crate::harness::{get, wait_until};
 fn wait_until_too_old(operators: &Operators, node: usize) {
     wait_until("it says what to install", || {
         let (code, body) = get(operators.testnet.configs[node].admin.listen, "/ready");
-        code == 503 && body.contains("Install a release that supports version 8")
+        code == 503 && body.contains("Install a release that supports version 9")
     });
 }
 
@@ -75,7 +75,7 @@ impl Machine for LosesShares {
 #[test]
 fn h9_a_leaver_that_lacks_the_next_version_passes_the_handover_on() {
     let mut operators = Operators::found([2; 4]);
-    for (node, is_deaf, newest_version) in [(1, true, 8), (3, false, 7)] {
+    for (node, is_deaf, newest_version) in [(1, true, 9), (3, false, 8)] {
         let machine = Box::new(move |honest, _: &_, _| {
             Box::new(LosesShares { honest, is_deaf }) as Box<dyn Machine>
         });
