@@ -53,6 +53,8 @@ pub struct Rules {
     pub issuers_powers: bool,
     /// The configuration counts the losses that members have accepted (G15).
     pub counted_losses: bool,
+    /// A seizure without claims uses up its issuer's reference too (B4).
+    pub entered_seizures: bool,
 }
 
 impl Rules {
@@ -84,6 +86,7 @@ impl Rules {
             issuers_powers: version >= 7,
 
             counted_losses: version >= 8,
+            entered_seizures: version >= 8,
         }
     }
 }

@@ -123,6 +123,15 @@ impl Posting<'_> {
         }
     }
 
+    /// Enters an applied seizure that has no claims. It is none of its issuer's debits, so no opening entry
+    /// could stand for it, and it opens the book itself.
+    pub(super) fn enter_seizure(&mut self, issuer: WalletId, key: Reference) {
+        let (hash, head) =
+            (WalletHash::of(&issuer), Head::first(self.governance.network(), issuer));
+        let book = self.book_of(&Claim { wallet: issuer, hash, head, key });
+        self.books.enter_unchecked(book, key, self.undo_log);
+    }
+
     /// A wallet whose book is open takes no claim by deadline. The reason is one that the programs which make
     /// those cannot read, so that they say "not known". They would take `duplicate_reference` for an answer.
     pub(super) fn check_bookless(&self, wallet: WalletHash) -> Result<(), Rejection> {

@@ -36,7 +36,13 @@ impl Posting<'_> {
         holder
             .filter(|&row| self.controls.table[row].freeze(leg.currency).is_frozen)
             .ok_or(Rejection::NotFrozen)?;
-        self.move_money(leg, 0, holder)
+        self.move_money(leg, 0, holder)?;
+        if request.book_claims().is_empty()
+            && self.governance.configuration().rules().entered_seizures
+        {
+            self.enter_seizure(leg.to, request.reference);
+        }
+        Ok(())
     }
 
     /// E34.

@@ -51,6 +51,21 @@ fn e35_the_issuer_seizes_what_is_frozen_but_for_the_reserve() {
 }
 
 #[test]
+fn b4_from_version_8_a_seizure_without_claims_opens_its_issuers_book_and_enters_it() {
+    for (version, expected) in [(7, 0), (8, 1)] {
+        let parameters = Parameters::for_committee_of(4).with(IssuerSeizes(USD), 1);
+        let mut books =
+            Books::on(TestNetwork::with(4, 16, parameters).founded_with_version(version));
+        let seize = Action::Seize { leg: books.network.leg(BOB, BANK, USD, 7) };
+        assert_eq!(books.order(&[(BANK, BANK)], seize.clone()), Err((0, NotFrozen)));
+        assert_eq!(books.freeze(BANK, BOB, 0, true), Ok(()));
+        assert_eq!(books.order(&[(BANK, BANK)], seize), Ok(()));
+        let book = books.ledger.book(books.network.wallet(BANK), books.tip.height).unwrap();
+        assert_eq!(book.status.count, expected);
+    }
+}
+
+#[test]
 fn e35_no_validator_vouches_for_any_other_seizure() {
     let check = |books: Books, signer, (from, to, currency)| {
         let (network, signers) = (books.network, &[(signer, signer)]);

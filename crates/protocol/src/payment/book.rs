@@ -184,6 +184,7 @@ impl Action {
 
 impl<B: Deref<Target = [u8]>> Transfer<B> {
     /// What it adds to the wallet's book, if that is open, when it takes this position with this outcome (B4).
+    /// Before [`Rules::entered_seizures`](crate::Rules), a seizure without claims added nothing.
     pub fn book_entries(
         &self,
         wallet: WalletId,
@@ -191,7 +192,8 @@ impl<B: Deref<Target = [u8]>> Transfer<B> {
         outcome: Outcome,
     ) -> Vec<BookEntry> {
         if self.claims().next().is_none() {
-            let is_entered = outcome == Outcome::Applied && self.is_paid_by(wallet);
+            let is_own = self.is_paid_by(wallet) || (self.seizes() && self.sender() == wallet);
+            let is_entered = outcome == Outcome::Applied && is_own;
             return Vec::from_iter(
                 is_entered.then(|| BookEntry::new(self.reference(), position, true)),
             );

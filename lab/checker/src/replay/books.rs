@@ -145,6 +145,9 @@ impl Replay {
         let have_passed = std::mem::take(&mut self.have_claims_passed);
         if !keys.is_empty() {
             keys.retain(|_| have_passed && (is_applied || is_spending));
+        } else if let Action::Seize { leg } = action {
+            let is_entered = is_applied && self.governance.configuration().version >= 8;
+            keys.extend(is_entered.then_some((leg.to, transfer.reference())));
         } else if is_applied && is_spending && !self.books.is_empty() {
             let legs = action.legs();
             let names_payers = transfer.deadline().0 % 1_000_000 != 999_983
