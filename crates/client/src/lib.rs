@@ -44,7 +44,10 @@ pub use config::{ClientConfig, Endpoint};
 pub use durable::sync_name;
 pub use error::{ConfigError, Failure, ReadError, SubmitError};
 pub use keys::signer::{SignError, Signer};
-pub use outbox::{EarlierOrder, Outbox, OutboxAnswer, OutboxError, Scope, Stored, Used};
+pub use outbox::{
+    Derived, EarlierOrder, Final, Meaning, Outbox, OutboxAnswer, OutboxError, Question, Scope,
+    Stored, Used,
+};
 pub use reads::statement::{AccountStatement, StatementLine, harmless_cell};
 pub use reads::{
     Bookmark, Checkpoint, Findings, Follower, NotInLog, Resolution, StatementEvidence, Stretch,

@@ -9,12 +9,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use sqlx::any::AnyRow;
 use sqlx::{Row, query, query_scalar};
 use tidewater_client::{
-    Client, EarlierOrder, Outbox, OutboxError, ReadError, Search, SubmitError, Used,
+    Client, EarlierOrder, Final, Outbox, OutboxError, ReadError, Search, SubmitError, Used,
 };
 use tidewater_protocol::{Digest, Reference, Transfer, TransferId, WalletId};
 
 use crate::database::{InTime, bytes_in};
-use crate::payer::MAX_SOUGHT;
+use crate::payer::{MAX_SOUGHT, has_taken_effect};
 use crate::{Payer, Store};
 
 /// The most transfers that are asked for by their ids at once.
@@ -127,7 +127,7 @@ impl CarryOver<'_> {
         let paid = keys
             .iter()
             .zip(found)
-            .filter_map(|(it, used)| Some((it.0, used.filter(Used::is_paid)?)));
+            .filter_map(|(it, used)| Some((it.0, used.filter(has_taken_effect)?.used().clone())));
         let is_complete = self.carry(paid.collect()).await?;
         Ok(self.outbox.carry_over(self.wallet, orders).await? && is_complete)
     }
@@ -139,9 +139,9 @@ impl CarryOver<'_> {
     ) -> Result<Vec<(Reference, Used)>, OutboxError> {
         let debits = self.lacking(debits).await?;
         let found = self.in_the_group(debits.iter().map(|it| it.0).collect()).await?;
-        let answer = |((key, id), found): ((Reference, TransferId), Option<Used>)| async move {
-            if found.as_ref().is_some_and(|it| it.is_paid() || it.id() == id) {
-                return Ok(found.map(|it| (key, it)));
+        let answer = |((key, id), found): ((Reference, TransferId), Option<Final>)| async move {
+            if found.as_ref().is_some_and(|it| has_taken_effect(it) || it.id() == id) {
+                return Ok(found.map(|it| (key, it.used().clone())));
             }
             let logged = self.client.find_transfer(id).await?.ok();
             Ok::<_, ReadError>(logged.map(|it| (key, Used::Settled(it.0, it.1))))
@@ -162,7 +162,7 @@ impl CarryOver<'_> {
     }
 
     /// A book's records are read in bulk, which is far quicker than a look-up of each transfer.
-    async fn in_the_group(&self, keys: Vec<Reference>) -> Result<Vec<Option<Used>>, OutboxError> {
+    async fn in_the_group(&self, keys: Vec<Reference>) -> Result<Vec<Option<Final>>, OutboxError> {
         let (books, now) = (self.group.as_deref().unwrap_or_default(), Instant::now());
         let found = stream::iter(keys).map(|key| self.outbox.find_since(books, key, now));
         found.buffered(MAX_SOUGHT).try_collect().await

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_client::{
-    Client, Outbox, OutboxAnswer, OutboxError, Scope, SignError, Signer, Used, hold_life,
+    Client, Final, Meaning, Outbox, OutboxAnswer, OutboxError, Question, Scope, SignError, Signer,
+    Used, hold_life,
 };
 use tidewater_protocol::{Action, Order, Reference, Signatory, Timestamp, Transfer, WalletId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -158,7 +159,7 @@ impl Payer {
                 }
             }
         }
-        let outbox = Outbox::new(client.clone(), &folder);
+        let outbox = Outbox::new(client.clone(), &folder).with_exact_lives();
         let outbox = horizon.into_iter().fold(outbox, Outbox::with_horizon);
         let others = wallets.keys().filter(|&&it| group_wallet.is_some_and(|group| group != it));
         let others = OtherBooks::new(&client, &outbox, others.copied().collect());
@@ -207,25 +208,19 @@ impl Payer {
         answer: OutboxAnswer,
     ) -> Result<Payment, Failure> {
         let used = &match answer {
-            OutboxAnswer::Used(used) => used,
+            OutboxAnswer::Final(used) => used,
+            OutboxAnswer::Doubt(_) => unreachable!("nothing is marked as derived"),
             OutboxAnswer::Open(sent, result) => return Ok(Payment::open(&sent, result)),
         };
-        let payment = Payment::told(used, order);
-        if used.is_final_no() || payment.status == Status::Conflict {
-            Box::pin(self.keep(wallet, order.reference, used)).await?;
+        if used.is_kept() {
+            Box::pin(self.keep(wallet, order.reference, used.used())).await?;
         }
-        Ok(payment)
+        Ok(Payment::told(used))
     }
 
     /// It comes before the caller hears a final no. After a loss, each book that had the key must get it again.
     async fn keep(&self, wallet: WalletId, key: Reference, used: &Used) -> Result<(), Failure> {
-        let Some(memory) = &self.memory else {
-            // The outbox has kept any other by itself.
-            if !used.is_final_no() {
-                self.outbox.carry(self.keeper_of(wallet), vec![(key, used.id())]).await?;
-            }
-            return Ok(());
-        };
+        let Some(memory) = &self.memory else { return Ok(()) };
         let mut books = BTreeSet::from([self.keeper_of(wallet)]);
         if let Used::Settled(sent, _) = used {
             books.extend(sent.claims().filter(|it| it.1.key == key).map(|it| it.0));
@@ -371,7 +366,7 @@ impl Payer {
         });
         let group =
             self.group.as_ref().map(|it| Signatory { wallet: it.0, key: it.1.quickest().id() });
-        let (scope, mut note) = (Scope { searched, group }, None);
+        let (scope, mut note) = (Scope { searched, group, ..Scope::default() }, None);
         let answer = loop {
             let mut sending = Sending { scope: &scope, epoch, circle: None };
             let places = std::mem::take(&mut unsigned);
@@ -393,8 +388,13 @@ impl Payer {
                 }
                 // The key may have been paid while such an order was valid, or while the firm answered.
                 Err(failure @ (Failure::Invalid(_) | Failure::Silent(_))) => {
-                    let used = Box::pin(self.used(wallet, reference, Instant::now())).await?;
-                    break OutboxAnswer::Used(used.ok_or(failure)?);
+                    let used = self.used(wallet, reference, Some(&order), Instant::now());
+                    break OutboxAnswer::Final(Box::pin(used).await?.ok_or(failure)?);
+                }
+                // That answers the note, and not the order.
+                Ok(OutboxAnswer::Final(_)) if note.is_some() => {
+                    let used = self.used(wallet, reference, Some(&order), Instant::now());
+                    break OutboxAnswer::Final(Box::pin(used).await?.ok_or(Failure::NewEpoch)?);
                 }
                 answer => break answer?,
             }
@@ -432,11 +432,24 @@ impl Payer {
         &self,
         reference: Reference,
         moment: Instant,
-    ) -> Result<Option<Used>, OutboxError> {
+    ) -> Result<Option<Final>, OutboxError> {
         let Some((group, _)) = self.group else { return Ok(None) };
-        Ok(Box::pin(self.outbox.find_since(&[group], reference, moment))
-            .await?
-            .filter(Used::is_paid))
+        Ok(Box::pin(self.ask(&[group], reference, None, moment)).await?.filter(has_taken_effect))
+    }
+
+    async fn ask(
+        &self,
+        books: &[WalletId],
+        reference: Reference,
+        order: Option<&Order>,
+        moment: Instant,
+    ) -> Result<Option<Final>, OutboxError> {
+        let group = self.group.as_ref().map(|it| it.0);
+        let question = Question { group, order, ..Question::look_up(books, reference) };
+        let Some(OutboxAnswer::Final(answer)) = self.outbox.ask(question, moment).await? else {
+            return Ok(None);
+        };
+        Ok(Some(answer))
     }
 
     /// Why the newest known epoch cannot take the order.
@@ -519,7 +532,7 @@ impl Payer {
     ) -> Result<Option<Payment>, Failure> {
         loop {
             let epoch = self.prepare(wallet).await?;
-            let used = self.used(wallet, reference, moment).await?;
+            let used = self.used(wallet, reference, None, moment).await?;
             if used.is_some() || epoch.is_none_or(|it| it == self.epoch()) {
                 return Ok(used.as_ref().map(Payment::found));
             }
@@ -530,20 +543,24 @@ impl Payer {
         &self,
         wallet: WalletId,
         reference: Reference,
+        order: Option<&Order>,
         moment: Instant,
-    ) -> Result<Option<Used>, Failure> {
+    ) -> Result<Option<Final>, Failure> {
         let used = match self.paid_in_group(reference, moment).await? {
             None => {
                 let mut books = self.others.holders(wallet, reference, moment).await?;
                 books.extend([wallet, self.keeper_of(wallet)]);
                 books.sort_unstable();
                 books.dedup();
-                self.outbox.find_since(&books, reference, moment).await?
+                self.ask(&books, reference, order, moment).await?
+            }
+            Some(_) if order.is_some() => {
+                self.ask(&[self.keeper_of(wallet)], reference, order, moment).await?
             }
             paid => paid,
         };
-        if let Some(used) = used.as_ref().filter(|it| it.is_final_no()) {
-            self.keep(wallet, reference, used).await?;
+        if let Some(used) = used.as_ref().filter(|it| it.is_kept()) {
+            self.keep(wallet, reference, used.used()).await?;
         }
         Ok(used)
     }
@@ -559,16 +576,19 @@ impl Payer {
         }
         let now = Instant::now();
         let outcome = async |it: &Instruction| {
-            Ok(match self.outbox.find_since(&self.books(it.wallet), it.reference, now).await? {
-                Some(used) => {
-                    self.tell(it.wallet, &self.order(it.clone()).await, OutboxAnswer::Used(used))
-                        .await?
-                }
+            let order = self.order(it.clone()).await;
+            Ok(match self.ask(&self.books(it.wallet), it.reference, Some(&order), now).await? {
+                Some(used) => self.tell(it.wallet, &order, OutboxAnswer::Final(used)).await?,
                 None => Payment::unsent(),
             })
         };
         stream::iter(all).map(&outcome).buffered(MAX_SOUGHT).try_collect().await
     }
+}
+
+/// Whether a look-up has found a payment or a step of a hold.
+pub(crate) fn has_taken_effect(found: &Final) -> bool {
+    matches!(found.meaning(), Meaning::Applied | Meaning::Held)
 }
 
 impl From<Failure> for Payment {

@@ -3,10 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
-use tidewater_client::{Outbox, OutboxError, SubmitError, Used, hold_life};
-use tidewater_protocol::{
-    Order, Outcome, Receipt, Rejection, Timestamp, Transfer, TransferId, Verified,
-};
+use tidewater_client::{Final, Meaning, Outbox, OutboxError, SubmitError, Used};
+use tidewater_protocol::{Outcome, Receipt, Rejection, Timestamp, Transfer, TransferId, Verified};
 use utoipa::ToSchema;
 
 use crate::corridor::{Bic, Refusal};
@@ -130,29 +128,25 @@ impl Payment {
     }
 
     /// What an order is told whose key is used up.
-    pub(crate) fn told(used: &Used, order: &Order) -> Self {
-        let (id, has_paid) = (used.id(), used.is_paid());
-        let reason = match used {
-            Used::Settled(sent, receipt)
-                if used.is_repeat(order) && hold_life::is_repeat(order, sent) =>
-            {
-                return Self::settled(receipt);
+    pub(crate) fn told(answer: &Final) -> Self {
+        match (answer.clone().into_receipt(), answer.used()) {
+            (Ok((_, receipt)), _) => Self::settled(&receipt),
+            (_, Used::Settled(note, _)) if Refusal::noted_by(note).is_some() => Self::found(answer),
+            (Err(reason), _) => {
+                Self { has_paid: answer.has_paid(), ..Self::conflict(answer.id(), reason) }
             }
-            Used::Settled(note, _) if Refusal::noted_by(note).is_some() => {
-                return Self::found(used);
-            }
-            Used::Settled(..) if used.is_note() => OutboxError::Cancelled(id),
-            Used::Settled(..) => OutboxError::ReferenceInUse(id),
-            Used::Undone(_) => OutboxError::Undone(id),
-        };
-        Self { has_paid, ..Self::conflict(id, reason) }
+        }
     }
 
     /// What a look-up of the key is told.
-    pub(crate) fn found(used: &Used) -> Self {
+    pub(crate) fn found(answer: &Final) -> Self {
+        let used = answer.used();
         let Used::Settled(transfer, receipt) = used else {
             return Self::conflict(used.id(), OutboxError::Undone(used.id()));
         };
+        if answer.meaning() == Meaning::Conflict {
+            return Self::conflict(used.id(), OutboxError::ReferenceInUse(used.id()));
+        }
         let (status, reason) = match Outbox::gateway_code(transfer) {
             Some(code) => (Status::Rejected, Some(code.into())),
             None if used.is_note() => (Status::Cancelled, None),

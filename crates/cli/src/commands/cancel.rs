@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use clap::Args;
 use serde_json::json;
-use tidewater_client::{OutboxAnswer, OutboxError, Scope, Used};
+use tidewater_client::{Final, Meaning, OutboxAnswer, OutboxError, Scope, Used};
 use tidewater_protocol::Transfer;
 
 use super::outbox_folder::OutboxOptions;
@@ -41,7 +41,8 @@ impl Cancel {
         let scope = Scope::default();
         let cancelling = outbox.cancel(payer.signatory(), self.reference.bytes, &scope, sign);
         let verdict = match terms::explaining(terms::RUN_AGAIN.into(), cancelling).await? {
-            OutboxAnswer::Used(used) => return self.conclude(used, &client, output),
+            OutboxAnswer::Final(answer) => return self.conclude(&answer, &client, output),
+            OutboxAnswer::Doubt(_) => unreachable!("nothing is derived"),
             OutboxAnswer::Open(note, Ok(receipt)) => {
                 Verdict::unpaid(&note, receipt.entry().outcome)
             }
@@ -53,18 +54,28 @@ impl Cancel {
 
     fn conclude(
         &self,
-        used: Used,
+        answer: &Final,
         client: &tidewater_client::Client,
         output: Output,
     ) -> anyhow::Result<Ending> {
-        let (ending, headline) = match used.is_paid() {
-            true => (Ending::TooLate, "Too late: this reference has been paid."),
-            false => {
+        let id = answer.id();
+        let (ending, headline) = match answer.meaning() {
+            Meaning::Applied => (Ending::TooLate, "Too late: this reference has been paid."),
+            Meaning::Rejected | Meaning::Cancelled | Meaning::Undone => {
                 (Ending::Success, "Nothing was paid under this reference, and nothing will be.")
             }
+            Meaning::Held => bail!(
+                "{}: it has placed or released a hold; `tidewater hold-status` tells whether a hold has paid",
+                OutboxError::ReferenceInUse(id)
+            ),
+            Meaning::Conflict => bail!(
+                "{}: it bears another reference, or has moved none of this wallet's money; \
+                 `tidewater receipt get {id}` shows it",
+                OutboxError::ReferenceInUse(id)
+            ),
         };
         _ = output.say(format_args!("{headline}\n"));
-        match used {
+        match answer.used().clone() {
             Used::Settled(transfer, receipt) => {
                 self.keep.conclude(
                     Verdict::new((&transfer).into(), Some(&transfer), Ok(receipt)),

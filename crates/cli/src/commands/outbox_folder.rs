@@ -18,8 +18,8 @@ use crate::output::{self, MayBePaid};
 pub struct OutboxOptions {
     #[command(flatten)]
     pub folder: OutboxFolder,
-    /// With an empty folder, read only this last stretch of the wallet's book, such as `35d`. An older
-    /// reference is then paid again. `pay-file` always reads all [default: the whole book].
+    /// When the folder first meets the wallet, read only this last stretch of its book, such as `35d`. An
+    /// older reference can then be paid again. `pay-file` and `cancel` always read all [default: the whole book].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
     #[arg(value_parser = humantime::parse_duration)]
     horizon: Option<Duration>,
@@ -27,7 +27,7 @@ pub struct OutboxOptions {
 
 impl OutboxOptions {
     pub fn open(&self, client: &Client, connection: &Connection) -> Outbox {
-        let outbox = Outbox::new(client.clone(), self.folder.path(connection));
+        let outbox = Outbox::new(client.clone(), self.folder.path(connection)).with_exact_lives();
         self.horizon.into_iter().fold(outbox, Outbox::with_horizon)
     }
 
@@ -68,11 +68,14 @@ impl OutboxFolder {
         Ok(outbox)
     }
 
-    /// Files a rejection that is told without the outbox, if its wallet pays from here. The folder may be another
-    /// user's, so a failure does not hide the receipt.
+    /// Files a rejection that is told without the outbox, if the folder was named or its wallet pays from
+    /// there. The folder may be another user's, so a failure does not hide the receipt.
     pub async fn note(&self, verdict: &Verdict, client: &Client, connection: &Connection) {
-        let Some((sent, receipt)) = verdict.rejection() else { return };
+        let Some((sent, receipt)) = verdict.settled() else { return };
         let outbox = Outbox::new(client.clone(), self.path(connection));
+        if self.outbox.is_none() && !sent.claims().any(|(wallet, _)| outbox.has_met(wallet)) {
+            return;
+        }
         if let Err(error) = outbox.note_receipt(&sent, &receipt).await.map_err(anyhow::Error::from)
         {
             output::note(format_args!(
@@ -98,6 +101,8 @@ impl OutboxFolder {
         if !path.exists() {
             return Ok(None);
         }
+        // Opening it migrates it, and its own release must go on paying until the network has books.
+        Outbox::new(client.clone(), self.path(connection)).check_version().await?;
         let escaped = path.to_str().context("the outbox's path is not UTF-8")?.replace('%', "%25");
         let url = format!("sqlite:{}", escaped.replace('?', "%3F").replace('#', "%23"));
         Ok(Some(Store::open(&url, network, Position(0)).await?))

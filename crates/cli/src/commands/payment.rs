@@ -1,5 +1,6 @@
 //! `tidewater payment`: a payment of several legs, which its parties pass around and sign in turn.
 
+use std::collections::BTreeSet;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
@@ -9,7 +10,9 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tidewater_api::json;
 use tidewater_client::{Client, FullId, Outbox, Resolution, Signer, sent_ids, with_keys};
-use tidewater_protocol::{Leg, Signatory, Timestamp, Transfer, TransferId, WalletId};
+use tidewater_protocol::{
+    BookEntry, Leg, Outcome, Position, Signatory, Timestamp, Transfer, TransferId, WalletId,
+};
 
 use super::hold::Conditions;
 use super::terms::{self, Terms};
@@ -276,10 +279,14 @@ fn described(transfer: &Transfer) -> Value {
 async fn summary(transfer: &Transfer, client: &Client) -> String {
     let mut rows = vec![["transfer".into(), FullId::from(transfer).to_string()]];
     rows.extend(describe::terms(&client.network().committee(), transfer));
-    for (wallet, claim) in transfer.claims() {
-        let is_reference = claim.key == transfer.reference();
-        let key = if is_reference { transfer.reference_text() } else { claim.key.to_text() };
-        rows.push(["uses up".into(), format!("the reference {key} of {wallet}")]);
+    // An order without claims uses up its reference too.
+    for wallet in BTreeSet::from_iter(transfer.signers().map(|it| it.wallet)) {
+        let entries = transfer.book_entries(wallet, Position(0), Outcome::Applied);
+        for key in entries.iter().filter_map(BookEntry::key) {
+            let is_reference = key == transfer.reference();
+            let key = if is_reference { transfer.reference_text() } else { key.to_text() };
+            rows.push(["uses up".into(), format!("the reference {key} of {wallet}")]);
+        }
     }
     let (deadline, now) = (transfer.deadline(), client.now().await);
     let left = deadline.since(now).as_secs();

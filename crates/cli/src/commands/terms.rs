@@ -4,15 +4,14 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use tidewater_client::{
     Client, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
-    hold_life, sent_ids, unsigned,
+    sent_ids, unsigned,
 };
 use tidewater_protocol::{
-    Currency, CurrencyRules, Order, Outcome, Receipt, Reference, Rejection, Transfer,
-    TransferError, Verified,
+    Action, Currency, CurrencyRules, Order, Receipt, Reference, Transfer, TransferError, Verified,
 };
 
 use super::outbox_folder::OutboxOptions;
@@ -123,19 +122,6 @@ pub fn sign(transfer: &Transfer, keys: &[&Signer]) -> anyhow::Result<Transfer> {
     Ok(keys.iter().try_fold(transfer.clone(), |transfer, key| key.cosign(&transfer))?)
 }
 
-/// The outbox has taken it for a repeat, so it has not kept this "no" against an accepted loss.
-async fn check_life(outbox: &Outbox, wanted: &Order, stored: &Transfer) -> anyhow::Result<()> {
-    if hold_life::is_repeat(wanted, stored) {
-        return Ok(());
-    }
-    for signer in wanted.signers.iter().filter(|it| stored.is_paid_by(it.wallet)) {
-        if outbox.find(&[signer.wallet], wanted.reference).await?.is_some() {
-            outbox.carry(signer.wallet, vec![(wanted.reference, stored.id())]).await?;
-        }
-    }
-    bail!("{}: another --expires-in", OutboxError::ReferenceInUse(stored.id()))
-}
-
 /// The transfer to pass on, with its outcome if the reference has one already.
 pub async fn prepare(
     genesis: &Path,
@@ -143,11 +129,7 @@ pub async fn prepare(
     order: &Order,
 ) -> anyhow::Result<(Transfer, Option<Verdict>)> {
     let stored = match outbox {
-        Some(outbox) => {
-            let stored = outbox.store(order).await?;
-            check_life(&outbox, order, &stored.clone().into_transfer()).await?;
-            stored
-        }
+        Some(outbox) => outbox.store(order).await.map_err(|it| with_hint(it.into(), order))?,
         None => Stored::New(unsigned(order)?),
     };
     Ok(match stored {
@@ -186,35 +168,31 @@ pub async fn settle(
         sign(transfer).context(MayBePaid).inspect(|it| sent_ids::note(genesis, it))
     };
     match explaining(RUN_AGAIN.into(), outbox.submit(order, sign)).await {
-        Ok((transfer, result)) => {
-            check_life(&outbox, order, &transfer).await?;
-            Ok(Verdict::new((&transfer).into(), Some(&transfer), result))
-        }
+        Ok((transfer, result)) => Ok(Verdict::new((&transfer).into(), Some(&transfer), result)),
         Err(error) => match error.downcast_ref() {
             Some(OutboxError::Unpaid(it)) => Ok(Verdict::unpaid(&it.0, it.1.entry().outcome)),
-            _ => Err(error),
+            _ => Err(with_hint(error, order)),
         },
+    }
+}
+
+/// Few would take a hold's life for a part of its contents.
+fn with_hint(error: anyhow::Error, order: &Order) -> anyhow::Error {
+    match (error.downcast_ref(), &order.action) {
+        (Some(OutboxError::ReferenceInUse(_)), Action::Hold { .. }) => {
+            anyhow!("{error}: other legs, another memo or another --expires-in")
+        }
+        _ => error,
     }
 }
 
 /// Sends a transfer that an outbox may have drafted.
 pub async fn submit(client: &Client, genesis: &Path, transfer: Transfer) -> Verdict {
     let result = send(client, genesis, &transfer).await;
-    let has_used_up = |it: &Receipt| {
-        let entries =
-            |(wallet, _)| transfer.book_entries(wallet, it.entry().position, it.entry().outcome);
-        transfer.claims().all(|claim| !entries(claim).is_empty())
-    };
-    let is_over = |it: &Receipt| {
-        matches!(it.entry().outcome, Outcome::Rejected { reason: Rejection::HoldExpired, .. })
-    };
-    let unkept = result.iter().find(|it| !has_used_up(it) && !is_over(it));
-    let unkept = unkept.map(|receipt| receipt.entry().outcome);
+    let outcome = result.iter().next().map(|it| it.entry().outcome);
     let verdict = Verdict::new((&transfer).into(), Some(&transfer), result);
-    match unkept {
-        Some(outcome) if verdict.ending() == Ending::Rejected => {
-            Verdict::unpaid(&transfer, outcome)
-        }
+    match outcome {
+        Some(outcome) if verdict.ending() == Ending::Refused => Verdict::unpaid(&transfer, outcome),
         _ => verdict,
     }
 }

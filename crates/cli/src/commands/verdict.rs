@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use tidewater_api::json::{self, Status};
-use tidewater_client::{Answer, FullId, Reason, SavedHandovers, SubmitError};
+use tidewater_client::{Answer, FullId, Outbox, Reason, SavedHandovers, SubmitError};
 use tidewater_protocol::{
     Committee, Confirmed, Epoch, Epochs, Expired, Height, LogEntry, NetworkId, Outcome, Receipt,
     Rejection, Transfer, TransferId, Verified,
@@ -50,8 +50,7 @@ impl Verdict {
         let refused = Err(SubmitError::Refused(Reason::WouldBeRejected.into()));
         let mut verdict = Self::new(transfer.into(), Some(transfer), refused);
         if let Some(refusal) = &mut verdict.answer.refusal {
-            refusal.message =
-                format!("this try was {outcome}; correct that, and use the same reference again");
+            refusal.message = try_again(outcome);
         }
         verdict
     }
@@ -100,10 +99,22 @@ impl Verdict {
                 Ending::HoldEnded
             }
             Status::Applied => Ending::Success,
+            Status::Rejected if self.leaves_key_free() => Ending::Refused,
             Status::Rejected => Ending::Rejected,
             Status::Expired => Ending::Expired,
             Status::Refused => Ending::Refused,
             Status::Pending | Status::Behind => Ending::Unknown,
+        }
+    }
+
+    /// Without its transfer, only the reason can show that.
+    fn leaves_key_free(&self) -> bool {
+        let Some(receipt) = &self.answer.receipt else { return false };
+        match self.answer.transfer.as_ref().and_then(|it| parse_transfer(it).ok()) {
+            Some(sent) => Outbox::leaves_key_free(&sent, receipt),
+            None => {
+                matches!(receipt.entry().outcome, Outcome::Rejected { reason, .. } if !reason.is_kept())
+            }
         }
     }
 
@@ -149,10 +160,9 @@ impl Verdict {
         settled.or(self.expired.as_ref().map(|proof| (proof.statement.id, None)))
     }
 
-    /// Its transfer and its receipt, if it is told as rejected.
-    pub fn rejection(&self) -> Option<(Transfer, Verified<Receipt>)> {
-        let transfer =
-            self.answer.transfer.as_ref().filter(|_| self.ending() == Ending::Rejected)?;
+    /// Its transfer and its receipt, if it has both.
+    pub fn settled(&self) -> Option<(Transfer, Verified<Receipt>)> {
+        let transfer = self.answer.transfer.as_ref()?;
         parse_transfer(transfer).ok().zip(self.answer.receipt.clone().map(Verified::assume))
     }
 
@@ -197,6 +207,9 @@ impl Verdict {
 
     fn headline(&self) -> String {
         match (&self.answer.receipt, &self.answer.refusal) {
+            (Some(receipt), _) if self.ending() == Ending::Refused => {
+                format!("refused: {}", try_again(receipt.entry().outcome))
+            }
             (Some(receipt), _) => output::outcome(receipt.entry().outcome),
             (_, Some(refusal)) => format!("refused: {}", refusal.message),
             _ if self.expired.is_some() => {
@@ -209,6 +222,10 @@ impl Verdict {
             }
         }
     }
+}
+
+fn try_again(outcome: Outcome) -> String {
+    format!("this try was {outcome}; correct that, and use the same reference again")
 }
 
 fn parse_transfer(transfer: &json::Transfer) -> anyhow::Result<Transfer> {

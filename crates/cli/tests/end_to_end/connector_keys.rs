@@ -565,11 +565,11 @@ fn beside_such_a_payment_an_order_is_answered_by_its_contents() {
             assert_eq!((&repeat["status"], &repeat["id"]), (&json!("applied"), &json!(id)));
             assert_eq!(copy.order("payments", key, payment(&folder, poor)).0, 409);
         }
-        for key in ["TWO", "FEE"] {
-            assert_eq!(copy.order("payments", key, payment(&folder, poor)).0, 409);
+        assert_eq!(copy.order("payments", "TWO", payment(&folder, poor)).0, 409);
+        for key in ["ALONE", "FEE"] {
+            assert_eq!(copy.order("payments", key, payment(&folder, poor)).1["status"], "rejected");
+            assert_eq!(find(&copy, key)["status"], "rejected");
         }
-        assert_eq!(copy.order("payments", "ALONE", payment(&folder, poor)).1["status"], "rejected");
-        assert_eq!(find(&copy, "ALONE")["status"], "rejected");
     }
     assert_eq!(balance(&folder), before);
 }

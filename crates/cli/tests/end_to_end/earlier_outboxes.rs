@@ -17,25 +17,26 @@ struct Answer {
     id: String,
     /// There is none if a loss has undone it.
     outcome: Value,
+    /// A part of the message, if it is a conflict.
+    error: Option<String>,
 }
 
 impl Answer {
     fn repeat(&self, folder: &Folder, outbox: &str) {
         let finished = folder.run(&format!("--json {} --outbox {outbox}", self.command));
         if self.outcome.is_null() {
-            return finished
-                .assert_fails_with(&format!("{} used up the reference before", self.id));
+            let usual = || format!("{} used up the reference before", self.id);
+            return finished.assert_fails_with(&self.error.clone().unwrap_or_else(usual));
         }
         let verdict = finished.json(self.code);
         let outcome = &verdict["receipt"]["inclusion"]["entry"]["outcome"];
         assert_eq!((&verdict["id"], outcome), (&self.id.clone().into(), &self.outcome), "{self:?}");
     }
 
-    /// The book has a fee before the payment, or a veto in place of the rejection.
+    /// The book has a veto in place of the rejection.
     fn repeat_without_its_folder(&self, folder: &Folder) {
         let run = || folder.run(&format!("--json {} --outbox lost", self.command));
         match &self.command {
-            it if it.ends_with("-FEE") => run().assert_fails_with("other contents"),
             it if it.ends_with("vetoed-NO") => _ = run().json(3),
             _ => self.repeat(folder, "lost"),
         }
@@ -87,4 +88,23 @@ fn later_outboxes_answer_as_before_with_a_veto_and_an_undone_rejection() {
         6760,
         &["0ee91255", "b1e7e849", "vetoed", "5a038357"],
     );
+}
+
+/// Each SDK has written one folder. A horizon must not apply to any of them.
+#[test]
+fn the_outboxes_of_a2ceeff6_answer_as_before() {
+    let (_turn, folder) = (take_turn(6880), unpack("a2ceeff6-outboxes"));
+    let _network = folder.localnet(4);
+    let mut old: Value = serde_json::from_str(&folder.read("answers.json")).unwrap();
+    let answers: Vec<Answer> = serde_json::from_value(old["answers"].take()).unwrap();
+    for sdk in ["rust", "python", "java"] {
+        let own = Vec::from_iter(answers.iter().filter(|it| it.outbox == sdk));
+        assert!(own.len() >= 7 && own.iter().any(|it| it.outcome.is_null()));
+        own.iter().for_each(|it| it.repeat(&folder, &format!("{sdk} --horizon 1s")));
+    }
+    answers.iter().for_each(|it| it.repeat(&folder, "lost"));
+    for (name, amount) in old["balances"].as_object().unwrap() {
+        let amount = amount.as_str().unwrap().parse().unwrap();
+        folder.assert_balance(&format!("localnet/wallets/{name}.key"), amount);
+    }
 }

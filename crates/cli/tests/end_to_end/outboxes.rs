@@ -174,9 +174,11 @@ fn each_no_that_was_told_outlasts_a_loss_and_then_its_folder() {
         ))
     };
     send("SENT", "").json(3);
-    for (key, options) in
-        [("SUBMITTED", ""), ("FETCHED", "--outbox elsewhere"), ("UNTOLD", "--outbox elsewhere")]
-    {
+    // The usual folder beside this genesis has never met the wallet.
+    std::fs::create_dir(folder.path("elsewhere")).unwrap();
+    folder.write("elsewhere/genesis.json", folder.read("localnet/genesis.json"));
+    let elsewhere = "--genesis elsewhere/genesis.json";
+    for (key, options) in [("SUBMITTED", ""), ("FETCHED", elsewhere), ("UNTOLD", elsewhere)] {
         folder.write(key, send(key, "--sign-only").output);
         let id = folder.run(&format!("--json submit {key} {options}")).json(3)["id"].take();
         if key == "FETCHED" {
@@ -184,7 +186,7 @@ fn each_no_that_was_told_outlasts_a_loss_and_then_its_folder() {
         }
     }
     folder.run(&format!("--json cancel --from {ALICE} --reference CANCELLED")).json(0);
-    assert!(!folder.path("elsewhere").exists());
+    assert!(!folder.path("elsewhere/outbox").exists());
     let _localnet = go_back(localnet);
     folder.run(&format!("--json send --from {ALICE} --to new.key --amount 5")).json(0);
     for options in ["", "--outbox new"] {

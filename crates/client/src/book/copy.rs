@@ -12,7 +12,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{BookEntry, Digest, Head, Height, Position, Reference, Timestamp, codec};
 
-use super::index::{Index, precedence};
+use super::index::Index;
 use super::run::RunName;
 use crate::reads::EarlierDebit;
 
@@ -64,15 +64,16 @@ impl Copy {
     }
 
     /// An earlier outbox did not see a fee that had just been sent under its reference, and called its
-    /// own payment applied. So its debits rank before all others, as they did then.
+    /// own payment applied. So its debits rank before all others, and no number of fees pushes them out.
     pub fn ranked(debit: EarlierDebit) -> BookEntry {
         moved(debit.entry, |position| position + if debit.is_from_outbox { 0 } else { LAST_RANK })
     }
 
-    /// The entry that answers for the key. An error means that the copy is damaged.
-    pub fn get(&self, key: Reference) -> io::Result<Option<BookEntry>> {
-        let earlier = self.earlier.get(key)?.map(|it| moved(it, |position| position % LAST_RANK));
-        Ok(earlier.into_iter().chain(self.entries.get(key)?).min_by_key(precedence))
+    /// The entries that it keeps for the key. An error means that the copy is damaged.
+    pub fn get(&self, key: Reference) -> io::Result<Vec<BookEntry>> {
+        let (mut entries, earlier) = (self.entries.get(key)?, self.earlier.get(key)?);
+        entries.extend(earlier.into_iter().map(|it| moved(it, |position| position % LAST_RANK)));
+        Ok(entries)
     }
 }
 
@@ -137,6 +138,6 @@ impl Shelf {
     }
 
     fn checksum(&self, manifest: &[u8]) -> Digest {
-        Digest::sha256(&[&b"copy 1"[..], &self.first_head.0, manifest].concat())
+        Digest::sha256(&[&b"copy 2"[..], &self.first_head.0, manifest].concat())
     }
 }

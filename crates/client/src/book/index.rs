@@ -1,6 +1,6 @@
-//! Finds a key's entry among any number: a log-structured merge tree of [runs](super::run).
+//! Finds a key's entries among any number: a log-structured merge tree of [runs](super::run).
 //!
-//! It keeps only the entry that answers for each key, so the order in which entries are added does not matter.
+//! It keeps each key's first entry and its first few paid ones, so the order in which entries are added does not matter.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,6 +13,8 @@ use tidewater_protocol::{BookEntry, Position, Reference};
 
 use super::run::{Run, RunName, key_of};
 
+/// So many paid entries are kept for one key. That bounds the work for a reference that many fees bear.
+pub(super) const MOST_PAID: usize = 8;
 /// So many runs of about one size are merged into one.
 const FAN_IN: usize = 4;
 /// All runs with fewer entries count as of one size.
@@ -30,7 +32,7 @@ pub(super) struct Merge {
     output: JoinHandle<io::Result<Run>>,
 }
 
-/// Of a key's entries the least answers: the first that is paid, or else the first.
+/// The least of a key's entries is the first that is paid, or else the first.
 pub(super) fn precedence(entry: &BookEntry) -> (bool, Position) {
     (!entry.is_paid(), entry.position())
 }
@@ -44,16 +46,19 @@ impl Index {
         &self.0
     }
 
-    pub fn get(&self, key: Reference) -> io::Result<Option<BookEntry>> {
-        let found = self.0.iter().filter_map(|run| run.get(key).transpose());
-        found.process_results(|entries| entries.min_by_key(precedence))
+    pub fn get(&self, key: Reference) -> io::Result<Vec<BookEntry>> {
+        let mut found = Vec::new();
+        self.0.iter().try_for_each(|run| run.get(key, &mut found))?;
+        found.sort_unstable_by_key(order);
+        found.retain(is_kept());
+        Ok(found)
     }
 
     /// Opening entries have no key, and are left out.
     pub fn add(&mut self, folder: &Path, mut entries: Vec<BookEntry>) -> io::Result<()> {
         entries.retain(|it| it.key().is_some());
         entries.sort_unstable_by_key(order);
-        entries.dedup_by_key(|it| key_of(it));
+        entries.retain(is_kept());
         if !entries.is_empty() {
             self.0.push(Run::create(folder, || entries.iter().copied().map(Ok))?.into());
         }
@@ -103,8 +108,23 @@ impl Index {
     }
 }
 
-fn order(entry: &BookEntry) -> (u128, (bool, Position)) {
-    (u128::from_be_bytes(key_of(entry)), precedence(entry))
+fn order(entry: &BookEntry) -> (u128, Position) {
+    (u128::from_be_bytes(key_of(entry)), entry.position())
+}
+
+/// A filter for entries that come in [`order`].
+fn is_kept() -> impl FnMut(&BookEntry) -> bool {
+    let (mut last, mut paid_count) = (None::<BookEntry>, 0);
+    move |&entry| {
+        let before = last.replace(entry);
+        if before.is_none_or(|it| key_of(&it) != key_of(&entry)) {
+            paid_count = usize::from(entry.is_paid());
+            return true;
+        }
+        let counts = entry.is_paid() && before != Some(entry);
+        paid_count += usize::from(counts);
+        counts && paid_count <= MOST_PAID
+    }
 }
 
 fn contains(runs: &[Arc<Run>], run: &Run) -> bool {
@@ -120,9 +140,8 @@ fn merge(folder: &Path, inputs: &[Arc<Run>]) -> io::Result<Run> {
     // An error sorts first, and so ends the merge at once.
     let is_before =
         |one: &Read, other: &Read| one.as_ref().ok().map(order) < other.as_ref().ok().map(order);
-    let has_one_key = |one: &Read, other: &Read| matches!((one, other), (Ok(one), Ok(other)) if key_of(one) == key_of(other));
     Run::create(folder, || {
-        inputs.iter().map(|it| it.entries()).kmerge_by(is_before).dedup_by(has_one_key)
+        inputs.iter().map(|it| it.entries()).kmerge_by(is_before).filter_ok(is_kept())
     })
 }
 

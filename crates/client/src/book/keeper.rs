@@ -2,11 +2,11 @@
 //! that, gets into it, and a copy that does not fit is read again.
 
 use std::io;
-use std::time::{Duration, SystemTime};
 
 use tidewater_protocol::{BookEntry, BookStatus, Head, Position, Timestamp, WalletId};
 
 use super::copy::{Copy, Shelf};
+use super::horizon::{Horizon, WHOLE};
 use super::index::{Index, Merge};
 use crate::reads::BookCursor;
 use crate::{Client, ReadError};
@@ -17,7 +17,10 @@ const CHUNK_ENTRIES: u64 = 1 << 20;
 pub(super) struct Keeper {
     client: Client,
     wallet: WalletId,
-    horizon: Option<Duration>,
+    /// A copy without one is always whole, and leaves the folder's alone.
+    horizon: Option<Horizon>,
+    /// From when on the copy must be complete.
+    since: Timestamp,
     shelf: Shelf,
     copy: Copy,
     /// Whether the folder may have a better one: at first, and when another process has replaced this one.
@@ -32,13 +35,14 @@ pub(super) struct Keeper {
 }
 
 impl Keeper {
-    pub fn new(client: Client, wallet: WalletId, shelf: Shelf, horizon: Option<Duration>) -> Self {
+    pub fn new(client: Client, wallet: WalletId, shelf: Shelf, horizon: Option<Horizon>) -> Self {
         let (copy, (epoch, read_at, lineage, slow_merge)) =
             (Copy::empty(shelf.first_head), Default::default());
         Self {
             client,
             wallet,
             horizon,
+            since: WHOLE,
             shelf,
             copy,
             must_load: true,
@@ -65,24 +69,41 @@ impl Keeper {
         mut given: Option<(Timestamp, BookStatus, Vec<BookEntry>)>,
     ) -> Result<(Copy, Head, u64), ReadError> {
         loop {
-            let (epoch, status, newest) = match given.take() {
+            // Before the head is read, since another process may save a copy that is ahead of it.
+            let has_loaded = self.must_load;
+            if has_loaded {
+                self.load().await;
+            }
+            let usable =
+                given.take().filter(|it| !has_loaded || it.1.count >= self.copy.reach.count);
+            let (epoch, status, newest) = match usable {
                 Some(given) => given,
                 None => {
                     let (epoch, status) = self.client.confirmed_book(self.wallet).await?;
                     (epoch, status, Vec::new())
                 }
             };
-            if self.must_load {
-                self.load(&status).await;
+            if let Some(horizon) = &mut self.horizon {
+                self.since = horizon.needed(status.timestamp).await;
+            }
+            if self.since < self.copy.reach.since {
+                // Whoever has read further may have left its copy in the folder.
+                self.drop_copy();
+                self.must_load = !has_loaded;
+                continue;
+            }
+            if self.copy.reach.count > 0 {
+                self.since = self.copy.reach.since;
             }
             let is_doubted = self.epoch != Some(epoch);
             match self.advance(self.copy.clone(), &status, &newest, is_doubted).await {
                 Ok(copy) => {
-                    let (old, is_first) =
-                        (std::mem::replace(&mut self.copy, copy), self.epoch.is_none());
+                    if let Some(horizon) = &mut self.horizon {
+                        horizon.reached(copy.reach.since).await;
+                    }
+                    let old = std::mem::replace(&mut self.copy, copy);
                     (self.epoch, self.read_at) = (Some(epoch), status.timestamp);
-                    // Even an empty copy shows that this folder pays for the wallet.
-                    if old.reach != self.copy.reach || (is_first && old.reach.count == 0) {
+                    if old.reach != self.copy.reach {
                         self.save().await;
                     }
                     return Ok((self.copy.clone(), status.head.in_epoch(epoch), self.lineage));
@@ -96,11 +117,10 @@ impl Keeper {
         }
     }
 
-    async fn load(&mut self, status: &BookStatus) {
-        let (shelf, needed) = (self.shelf.clone(), self.oldest_needed(status));
-        if let Some(copy) =
-            blocking(move || shelf.load()).await.filter(|it| it.reach.since <= needed)
-        {
+    async fn load(&mut self) {
+        let (shelf, own) = (self.shelf.clone(), &self.copy.reach);
+        let is_usable = |it: &Copy| own.count == 0 || it.reach.since <= own.since;
+        if let Some(copy) = blocking(move || shelf.load()).await.filter(is_usable) {
             (self.copy, self.epoch) = (copy, None);
         }
         self.must_load = false;
@@ -157,8 +177,7 @@ impl Keeper {
             return Ok(Some(newest.iter().filter(|it| it.key().is_none()).copied().collect()));
         }
         let (mut cursor, mut openings) = (BookCursor::from(status), Vec::new());
-        let horizon =
-            self.horizon.filter(|_| copy.reach.count == 0).map(|_| self.oldest_needed(status));
+        let horizon = Some(self.since).filter(|&it| it > WHOLE && copy.reach.count == 0);
         let most = if horizon.is_some() { 1 } else { CHUNK_ENTRIES };
         while cursor.end > copy.reach.count {
             let entries;
@@ -199,12 +218,15 @@ impl Keeper {
                     .map(|(_, count)| (count, it.position()))
             });
             let (account, until) = ((self.wallet, currency), opening.position());
-            let debits = match (known.next(), self.horizon) {
-                (None, Some(_)) => {
-                    copy.reach.since = self.oldest_needed(status);
-                    self.client.debits_since(account, copy.reach.since, until).await?
+            let debits = match known.next() {
+                None if self.since > WHOLE => {
+                    let debits = self.client.debits_since(account, self.since, until).await?;
+                    if debits.len() as u64 != count {
+                        copy.reach.since = self.since;
+                    }
+                    debits.into_iter().flatten().collect()
                 }
-                (known, _) => {
+                known => {
                     let due = count.checked_sub(known.map_or(0, |it| it.0));
                     let first = known.map_or(Position(0), |it| it.1.next());
                     self.client
@@ -233,15 +255,6 @@ impl Keeper {
         let saved = blocking(move || shelf.save(&copy)).await;
         self.must_load = saved.is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
     }
-
-    /// Wrong clocks can leave the ledger's time far ahead, and yesterday's payments must not age by that.
-    fn oldest_needed(&self, status: &BookStatus) -> Timestamp {
-        oldest_needed(self.horizon, status.timestamp)
-    }
-}
-
-fn oldest_needed(horizon: Option<Duration>, ledger_time: Timestamp) -> Timestamp {
-    horizon.map_or(Timestamp(0), |it| ledger_time.min(SystemTime::now().into()) - it)
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -259,17 +272,5 @@ pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send 
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and is about to drop the caller.
         Err(Err(_)) => std::future::pending().await,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_ledger_whose_time_is_far_ahead_ages_no_payment() {
-        let now = Timestamp::from(SystemTime::now());
-        let horizon = Duration::from_hours(35 * 24);
-        assert!(oldest_needed(Some(horizon), now + 10 * horizon) < now - horizon / 2);
     }
 }

@@ -5,12 +5,14 @@
 
 mod copy;
 mod filter;
+mod horizon;
 mod index;
 mod keeper;
 mod records;
 mod run;
 
 use std::collections::HashMap;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -19,11 +21,14 @@ use std::time::{Duration, Instant};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
 use tidewater_protocol::{
-    BookEntry, BookStatus, Head, Position, Receipt, Reference, Transfer, Verified, WalletId,
+    BookEntry, BookStatus, Head, Position, Receipt, Reference, Timestamp, Transfer, Verified,
+    WalletId,
 };
 
 use self::copy::{Copy, Shelf};
 pub use self::filter::KeyFilter;
+pub(crate) use self::horizon::{Horizon, has_trace};
+use self::index::precedence;
 use self::keeper::Keeper;
 pub(crate) use self::keeper::blocking;
 use self::records::Records;
@@ -38,7 +43,7 @@ const RENEWAL_AGE: Duration = Duration::from_secs(4);
 /// What a book says of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
-    /// The key's first paid entry, or else its first.
+    /// The key's first paid entry, or else its first. Only an [`Outbox`](crate::Outbox) can say what that means.
     Used(BookEntry),
     /// No entry up to this head has the key. It is ready for a claim in the present epoch.
     Free(Head),
@@ -68,6 +73,17 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
+    /// Older entries may be left out.
+    pub fn since(&self) -> Timestamp {
+        self.copy.reach.since
+    }
+
+    /// Those of the book's own entries. One may come several times.
+    pub fn keys(&self) -> impl Iterator<Item = io::Result<Reference>> {
+        let entries = self.copy.entries.runs().iter().flat_map(|it| it.entries());
+        entries.map(|entry| entry.map(|it| Reference(run::key_of(&it))))
+    }
+
     fn will_do(&self, moment: Option<Instant>, now: Instant) -> bool {
         moment.is_none_or(|it| it <= self.began) && now < self.began + MAX_AGE
     }
@@ -78,7 +94,7 @@ impl Book {
         client: Client,
         wallet: WalletId,
         folder: PathBuf,
-        horizon: Option<Duration>,
+        horizon: Option<Horizon>,
     ) -> Self {
         let first_head = Head::first(client.network().committee().network(), wallet);
         let keeper = Keeper::new(client.clone(), wallet, Shelf { folder, first_head }, horizon);
@@ -159,11 +175,20 @@ impl Book {
         key: Reference,
         moment: Option<Instant>,
     ) -> Result<Search, ReadError> {
+        let (entries, head) = self.entries_since(key, moment).await?;
+        Ok(entries.into_iter().min_by_key(precedence).map_or(Search::Free(head), Search::Used))
+    }
+
+    /// The same, with all entries that the copy keeps for the key. The head is for a claim only if there is none.
+    pub(crate) async fn entries_since(
+        &self,
+        key: Reference,
+        moment: Option<Instant>,
+    ) -> Result<(Vec<BookEntry>, Head), ReadError> {
         loop {
             let snapshot = self.snapshot(moment).await?;
             match snapshot.copy.get(key) {
-                Ok(Some(entry)) => return Ok(Search::Used(entry)),
-                Ok(None) => return Ok(Search::Free(snapshot.head)),
+                Ok(entries) => return Ok((entries, snapshot.head)),
                 Err(error) => {
                     tracing::warn!(%error, "reading a damaged copy of a book again");
                     snapshot.is_damaged.store(true, Relaxed);
@@ -217,8 +242,13 @@ impl Book {
             latest.as_ref().filter(|it| it.will_do(None, now) && !it.is_damaged.load(Relaxed));
         usable.is_some_and(|it| {
             self.renew_if_old(it, now);
-            matches!(it.copy.get(key), Ok(None))
+            it.copy.get(key).is_ok_and(|it| it.is_empty())
         })
+    }
+
+    /// The time before which the latest copy may lack entries.
+    pub(crate) fn since(&self) -> Timestamp {
+        self.0.latest.read().as_ref().map_or(horizon::WHOLE, |it| it.since())
     }
 
     /// Whether a search need not wait.

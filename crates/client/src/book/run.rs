@@ -1,4 +1,4 @@
-//! A run: an immutable file of entries, sorted by key, with one for each key.
+//! A run: an immutable file of entries, sorted by key. One key has fewer than a page holds.
 //!
 //! ```text
 //! run     = segment … ‖ directory      the directory has each segment's first key
@@ -67,7 +67,7 @@ enum Bytes {
 }
 
 impl Run {
-    /// Writes `entries`, which are sorted and have distinct keys. A folder that cannot be written
+    /// Writes `entries`, which are sorted. A folder that cannot be written
     /// costs memory, and is no error.
     pub fn create<Entries>(folder: &Path, entries: impl Fn() -> Entries) -> io::Result<Self>
     where
@@ -117,18 +117,23 @@ impl Run {
         self.name.count
     }
 
-    pub fn get(&self, Reference(key): Reference) -> io::Result<Option<BookEntry>> {
-        let Some(segment) = last_up_to(&self.first_keys, &key) else { return Ok(None) };
+    /// Adds the key's entries to those that were `found`.
+    pub fn get(&self, Reference(key): Reference, found: &mut Vec<BookEntry>) -> io::Result<()> {
+        let Some(segment) = last_up_to(&self.first_keys, &key) else { return Ok(()) };
         let page = self.with_summary(segment, |summary| {
             let (filter, first_keys) = summary.split_at(FILTER_BYTES);
             let (word, bits) = filter_bits(&key, FILTER_BYTES / 8);
             let is_possible = u64::from_le_bytes(filter.as_chunks().0[word]) & bits == bits;
             is_possible.then(|| last_up_to(first_keys.as_chunks().0, &key))?
         })?;
-        let Some(page) = page else { return Ok(None) };
-        let last_page = (self.len() - 1) / PAGE_ENTRIES;
-        let entries = self.page(last_page.min(segment * SEGMENT_PAGES + page))?;
-        Ok(entries.binary_search_by_key(&key, key_of).ok().map(|place| entries[place]))
+        let Some(page) = page else { return Ok(()) };
+        let page = ((self.len() - 1) / PAGE_ENTRIES).min(segment * SEGMENT_PAGES + page);
+        let mut entries = self.page(page)?;
+        if page > 0 && key_of(&entries[0]) == key {
+            entries.extend(self.page(page - 1)?);
+        }
+        found.extend(entries.into_iter().filter(|it| key_of(it) == key));
+        Ok(())
     }
 
     /// In the order of their keys.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tidewater_protocol::{Reference, Signatory, Transfer, TransferError, TransferId, WalletId};
 
 use super::request::Request;
-use super::used::{CARRIED, Used};
+use super::used::{CARRIED, Used, reason_of};
 use super::wallet::Wallet;
 use super::{EarlierOrder, Outbox, OutboxAnswer, OutboxError, Scope};
 use crate::book::blocking;
@@ -114,6 +114,9 @@ impl Outbox {
             let _turn = wallet.debt.turn.lock().await;
             if wallet.debt.is_due(lineage) {
                 self.take_in_files(wallet).await?;
+                if let Some(fences) = &wallet.fences {
+                    fences.add_older(wallet.book.snapshot(None).await?).await;
+                }
                 let is_done = self.send_notes(wallet, wallet.told.all()).await?;
                 *wallet.debt.last_try.lock() = (lineage, (!is_done).then(Instant::now));
             }
@@ -161,7 +164,10 @@ impl Outbox {
             }
             let used = earlier.final_answer(&self.client).await?;
             // Only a horizon can hide an applied payment, and the book has it all the same.
-            let is_in_book = |it: &Used| it.is_paid() && earlier.order.is_paid_by(wallet.id);
+            let is_in_book = |it: &Used| {
+                matches!(it, Used::Settled(sent, receipt)
+                if reason_of(receipt).is_none() && Self::gateway_code(sent).is_none() && sent.is_paid_by(wallet.id))
+            };
             Ok::<_, OutboxError>(used.filter(|it| !is_in_book(it)).map(|it| (key, it.id())))
         };
         let orders = unpaid(wallet, orders, |it| it.order.reference()).await?;
@@ -182,7 +188,7 @@ impl Outbox {
         let mut notes = stream::iter(answers).map(note).buffer_unordered(at_once);
         while let Some(answer) = notes.next().await {
             let cause = match answer {
-                Ok(OutboxAnswer::Used(_)) => continue,
+                Ok(OutboxAnswer::Final(_) | OutboxAnswer::Doubt(_)) => continue,
                 Ok(OutboxAnswer::Open(_, Ok(receipt))) => receipt.entry().outcome.to_string(),
                 Ok(OutboxAnswer::Open(_, Err(error))) => error.to_string(),
                 Err(error) => error.to_string(),

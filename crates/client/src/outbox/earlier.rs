@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use tidewater_protocol::{NetworkId, Outcome, Reference, Transfer, WalletId};
 
 use super::OutboxError;
+use super::fences::is_fence;
 use super::used::{Used, has_lost_its_claim, outcome_of};
 use crate::{Client, ReadError, Resolution};
 
@@ -105,8 +106,12 @@ impl EarlierFiles {
         list().map_err(|error| OutboxError::Disk(self.folder.clone(), error))
     }
 
+    pub fn path(&self, reference: Reference, attempt: u32) -> PathBuf {
+        self.folder.join(format!("{}{reference}.{attempt}", self.prefix))
+    }
+
     pub fn latest(&self, reference: Reference) -> Result<Option<EarlierOrder>, OutboxError> {
-        let path = |attempt: u32| self.folder.join(format!("{}{reference}.{attempt}", self.prefix));
+        let path = |attempt| self.path(reference, attempt);
         let mut count = 0;
         while path(count).try_exists().map_err(|error| OutboxError::Disk(path(count), error))? {
             count += 1;
@@ -114,7 +119,7 @@ impl EarlierFiles {
         let read = |last| {
             read(&path(last), last, reference).map_err(|it| OutboxError::Disk(path(last), it))
         };
-        count.checked_sub(1).map(read).transpose()
+        (0..count).rfind(|&it| it == 0 || !is_fence(&path(it))).map(read).transpose()
     }
 }
 

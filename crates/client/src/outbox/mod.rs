@@ -5,9 +5,12 @@
 //! it has searched. The ledger pays only if that head is recent, and no later entry has the key. So no
 //! order is stored. Threads and processes may share a folder, also with the other SDKs and the command.
 
+mod answer;
 mod carry;
+mod choice;
 mod earlier;
 mod error;
+mod fences;
 pub(crate) mod finality;
 pub(crate) mod lifetime;
 mod request;
@@ -23,17 +26,20 @@ use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use tidewater_protocol::{
-    Order, Receipt, Reference, Rejection, Signatory, Transfer, Verified, WalletId,
+    Order, Outcome, Receipt, Reference, Signatory, Transfer, Verified, WalletId,
 };
 
+use self::answer::Candidate;
+pub use self::answer::{Final, OutboxAnswer};
+use self::choice::CANCELLED;
+pub use self::choice::{Derived, Meaning, Question};
 pub use self::earlier::EarlierOrder;
 pub use self::error::OutboxError;
 use self::request::Request;
 use self::search::{Found, Query};
 pub use self::used::Used;
-use self::used::{CANCELLED, reason_of};
 use self::wallet::{BOOKS, Wallet};
-use crate::{Book, Client, SubmitError};
+use crate::{Book, Client, ReadError, SubmitError};
 
 /// Pays under the caller's references. Keep one for all your payments: clones share their copies of the books.
 ///
@@ -44,10 +50,11 @@ pub struct Outbox {
     client: Client,
     folder: Arc<Path>,
     horizon: Option<Duration>,
+    has_exact_lives: bool,
     wallets: Arc<RwLock<HashMap<WalletId, Arc<Wallet>>>>,
 }
 
-/// The wallets that share a key, beside an order's payers.
+/// The wallets that share a key, beside an order's payers, and how the order is to be answered.
 #[derive(Clone, Debug, Default)]
 pub struct Scope {
     /// Their books are searched too. That does not stop them from paying the key at the same moment.
@@ -55,15 +62,11 @@ pub struct Scope {
     /// This wallet claims the key too, so all that name it pay each key once among them. It is added
     /// to the order's signers.
     pub group: Option<Signatory>,
-}
-
-/// What has come of an order under its key.
-#[derive(Clone, Debug)]
-pub enum OutboxAnswer {
-    /// Final. It may be another order's.
-    Used(Used),
-    /// Not paid so far, or not known: keep the key. A receipt here is a rejection that has entered no book.
-    Open(Transfer, Result<Verified<Receipt>, SubmitError>),
+    /// The parts of the order that prove no conflict.
+    pub derived: Derived,
+    /// Whether the key stays free if the order comes too late to end its hold. That is for a key that
+    /// nobody hears of, and whose order must be made again if a loss brings the hold back.
+    pub keeps_key_free: bool,
 }
 
 /// What [`Outbox::store`] has found.
@@ -88,12 +91,30 @@ impl Outbox {
     /// The folder is made when it is first needed. The first payment from a wallet then waits until
     /// its whole book has been read.
     pub fn new(client: Client, folder: impl Into<PathBuf>) -> Self {
-        Self { client, folder: folder.into().into(), horizon: None, wallets: Arc::default() }
+        Self {
+            client,
+            folder: folder.into().into(),
+            horizon: None,
+            has_exact_lives: false,
+            wallets: Arc::default(),
+        }
     }
 
-    /// With an empty folder, it reads only this last stretch of a book. An older reference is then paid again.
+    /// When the folder first meets a wallet, it reads only this last stretch of its book. An older
+    /// reference can then be paid again. From then on the folder forgets nothing.
     pub fn with_horizon(self, horizon: Duration) -> Self {
         Self { horizon: Some(horizon), wallets: Arc::default(), ..self }
+    }
+
+    /// Compares a hold's life with its repeat's to the second. Their expiries must come from [`hold_life`](crate::hold_life).
+    pub fn with_exact_lives(self) -> Self {
+        Self { has_exact_lives: true, ..self }
+    }
+
+    /// A copy of a wallet's book that lacks no key. If a horizon has cut the usual one short, this is a
+    /// second, whose reading holds up no payment.
+    pub async fn whole_book(&self, wallet: WalletId) -> Result<Book, ReadError> {
+        self.wallet(wallet).whole_book().await
     }
 
     /// Its copy of a wallet's book.
@@ -105,7 +126,7 @@ impl Outbox {
     pub fn owns(path: &Path) -> bool {
         let is_in_books = path.parent().is_some_and(|it| it.ends_with(BOOKS));
         earlier::is_earlier_file(path)
-            || (is_in_books && path.extension().is_some_and(|it| it == "told"))
+            || (is_in_books && path.extension().is_some_and(|it| it == "told" || it == "since"))
     }
 
     /// Submits the order, or gives the outcome that its reference already has, with the transfer
@@ -119,22 +140,15 @@ impl Outbox {
         order: &Order,
         sign: impl AsyncFn(&Transfer) -> Result<Transfer, E>,
     ) -> Result<(Transfer, Result<Verified<Receipt>, SubmitError>), E> {
-        let has_ended = |it: &Receipt| {
-            matches!(reason_of(it), Some(Rejection::NoHold | Rejection::HoldExpired))
-        };
         match self.answer(order, &Scope::default(), true, sign).await? {
-            OutboxAnswer::Used(used) => {
-                Ok(used.answer_to(order).map(|(sent, it)| (sent, Ok(it)))?)
-            }
-            OutboxAnswer::Open(sent, Ok(it)) if !(sent.resolves() && has_ended(&it)) => {
-                Err(OutboxError::Unpaid((sent, it).into()).into())
-            }
-            OutboxAnswer::Open(sent, result) => Ok((sent, result)),
+            OutboxAnswer::Open(sent, Ok(it)) => Err(OutboxError::Unpaid((sent, it).into()).into()),
+            OutboxAnswer::Open(sent, failure) => Ok((sent, failure)),
+            answer => Ok(certain(answer).into_receipt().map(|(sent, it)| (sent, Ok(it)))?),
         }
     }
 
-    /// As [`Self::submit`], for keys that several wallets share. It leaves it to the caller to compare the
-    /// contents, and to search for any further claims that the order has. Like a pipeline, it notes nothing in [`crate::sent_ids`].
+    /// As [`Self::submit`], for keys that several wallets share. It leaves it to the caller to
+    /// search for any further claims that the order has. Like a pipeline, it notes nothing in [`crate::sent_ids`].
     pub async fn pay<E: From<OutboxError>>(
         &self,
         order: &Order,
@@ -154,13 +168,14 @@ impl Outbox {
         let mut request = Request::new(self, order, scope).await?;
         request.notes_ids = notes_ids;
         match request.prepare().await {
-            Ok(()) => request.run(&sign).await,
+            Ok(()) if scope.keeps_key_free => request.run(&sign).await,
+            Ok(()) => Ok(request.keep_if_too_late(request.run(&sign).await?).await?),
             Err(error) => Ok(request.unknown(None, error)?),
         }
     }
 
-    /// Uses up the key with a note, so that nothing will ever be paid under it. If a payment came first,
-    /// it gives that instead. Any one of the wallet's keys may sign.
+    /// Uses up the key with a note, so that nothing will ever be paid under it. If something came first,
+    /// it gives that instead: see its [`Meaning`]. Any one of the wallet's keys may sign.
     pub async fn cancel<E: From<OutboxError>>(
         &self,
         signer: Signatory,
@@ -178,7 +193,9 @@ impl Outbox {
         let request = Request::new(self, order, &Scope::default()).await?;
         request.prepare().await?;
         match request.find_or_draft().await? {
-            Ok(used) => used.answer_to(order).map(|(sent, receipt)| Stored::Settled(sent, receipt)),
+            Ok(answer) => {
+                certain(answer).into_receipt().map(|(sent, receipt)| Stored::Settled(sent, receipt))
+            }
             Err(draft) => Ok(Stored::New(draft)),
         }
     }
@@ -188,7 +205,7 @@ impl Outbox {
         &self,
         wallets: &[WalletId],
         key: Reference,
-    ) -> Result<Option<Used>, OutboxError> {
+    ) -> Result<Option<Final>, OutboxError> {
         self.find_since(wallets, key, Instant::now()).await
     }
 
@@ -198,44 +215,56 @@ impl Outbox {
         wallets: &[WalletId],
         key: Reference,
         moment: Instant,
-    ) -> Result<Option<Used>, OutboxError> {
-        let wallets = &self.wallets(wallets.iter().copied());
-        let query = Query {
-            key,
-            wallets,
-            moment,
-            is_strict: true,
-            heeds_folder: true,
-            order: None,
-            at_hand: None,
-        };
-        let Found::Used(used) = self.search(query, self.read_timeout()).await? else {
-            return Ok(None);
-        };
-        Ok(Some(used))
+    ) -> Result<Option<Final>, OutboxError> {
+        Ok(self.ask(Question::look_up(wallets, key), moment).await?.map(certain))
+    }
+
+    /// The same for any question. The answer is never `Open`.
+    pub async fn ask(
+        &self,
+        question: Question<'_>,
+        moment: Instant,
+    ) -> Result<Option<OutboxAnswer>, OutboxError> {
+        let wallets = &self.wallets(question.wallets.iter().copied());
+        let query =
+            Query { question, wallets, moment, is_strict: true, heeds_folder: true, at_hand: None };
+        Ok(match self.search(query, self.read_timeout()).await? {
+            Found::Used(answer) => Some(answer),
+            Found::Free(_) => None,
+        })
     }
 
     /// Call this before you act on a receipt that you got in another way, as from [`Client::submit`].
-    /// If it rejects a draft of this outbox for good, that then outlasts an accepted loss.
+    /// If it rejects a draft for good, that then outlasts an accepted loss.
     pub async fn note_receipt(
         &self,
         sent: &Transfer,
         receipt: &Verified<Receipt>,
     ) -> Result<(), OutboxError> {
-        let (entry, used) = (receipt.entry(), Used::Settled(sent.clone(), receipt.clone()));
+        let is_no = receipt.entry().outcome != Outcome::Applied
+            || (choice::is_note(sent) && choice::says_no(sent.memo()));
+        if !is_no || Self::leaves_key_free(sent, receipt) {
+            return Ok(());
+        }
         for (id, claim) in sent.claims() {
-            let is_entered = !sent.book_entries(id, entry.position, entry.outcome).is_empty();
-            let wallet = self.wallet(id);
-            // A stranger's transfer leaves no file.
-            if is_entered && wallet.has_paid_here() {
-                wallet.told.load().await?;
-                search::tell(&used, claim.key, None, &[wallet]).await?;
-            }
+            let (wallet, ids) = (self.wallet(id), [id]);
+            wallet.told.load().await?;
+            let question = Question::look_up(&ids, claim.key);
+            let used = Used::Settled(sent.clone(), receipt.clone());
+            let answer =
+                self.choose(&question, vec![Candidate { used, wallet, is_carried: false }]);
+            answer.expect("it has a use").keep(&question).await?;
         }
         Ok(())
     }
 
-    async fn check_version(&self) -> Result<(), OutboxError> {
+    /// Whether an outbox of any SDK or release has used the folder for this wallet.
+    pub fn has_met(&self, wallet: WalletId) -> bool {
+        self.wallet(wallet).has_paid_here()
+    }
+
+    /// Fails unless the network has books. Call it before you change a store that an earlier release may still need.
+    pub async fn check_version(&self) -> Result<(), OutboxError> {
         let has_books = || self.client.network().committee().configuration().rules().books;
         if !has_books() {
             Box::pin(self.client.confirm_present()).await?;
@@ -256,4 +285,12 @@ impl Outbox {
     fn read_timeout(&self) -> Duration {
         self.client.directory().config.read_timeout
     }
+}
+
+/// The answer for a used key, if nothing in the question was derived.
+fn certain(answer: OutboxAnswer) -> Final {
+    let OutboxAnswer::Final(answer) = answer else {
+        unreachable!("only derived parts leave a doubt")
+    };
+    answer
 }

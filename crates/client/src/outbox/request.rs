@@ -8,9 +8,11 @@ use tidewater_protocol::{
     TransferError, Verified, WalletId,
 };
 
+use super::answer::Candidate;
+use super::choice::{Derived, Question};
 use super::lifetime::LEAST_LIFETIME;
-use super::search::{Found, Query, tell};
-use super::used::{Used, reason_of};
+use super::search::{Found, Query};
+use super::used::{Used, is_too_late, reason_of};
 use super::wallet::Wallet;
 use super::{Outbox, OutboxAnswer, OutboxError, Scope};
 use crate::{Client, Reason, SubmitError, unsigned};
@@ -29,6 +31,9 @@ pub(super) struct Request<'a> {
     order: Order,
     /// Those that claim come first.
     wallets: Vec<Arc<Wallet>>,
+    ids: Vec<WalletId>,
+    group: Option<WalletId>,
+    derived: Derived,
     /// The index of each claiming wallet's signer.
     claimants: Vec<u8>,
     lifetime: Duration,
@@ -71,7 +76,10 @@ impl<'a> Request<'a> {
         Ok(Self {
             outbox,
             order,
+            ids: wallets.iter().map(|it| it.id).collect(),
             wallets,
+            group: scope.group.map(|it| it.wallet),
+            derived: scope.derived,
             claimants,
             lifetime,
             cut_off,
@@ -98,8 +106,32 @@ impl<'a> Request<'a> {
         {
             return Err(OutboxError::ReferenceInUse(hold));
         }
-        let claiming = &self.wallets[..self.claimants.len()];
-        self.outbox.pay_debts(claiming, self.patience()).await
+        self.outbox.pay_debts(self.claiming(), self.patience()).await
+    }
+
+    fn claiming(&self) -> &[Arc<Wallet>] {
+        &self.wallets[..self.claimants.len()]
+    }
+
+    /// Uses up the key if the order came too late to end its hold, which a loss could bring back (O4).
+    pub async fn keep_if_too_late(
+        &self,
+        answer: OutboxAnswer,
+    ) -> Result<OutboxAnswer, OutboxError> {
+        let OutboxAnswer::Open(sent, Ok(receipt)) = &answer else { return Ok(answer) };
+        if !is_too_late(sent, receipt) {
+            return Ok(answer);
+        }
+        let keeping = async {
+            for wallet in self.claiming() {
+                self.outbox.carry(wallet.id, vec![(self.order.reference, sent.id())]).await?;
+            }
+            match self.outbox.search(self.query(true), self.patience()).await? {
+                Found::Used(answer) => Ok(answer),
+                Found::Free(_) => unreachable!("the folder has an answer"),
+            }
+        };
+        Box::pin(keeping).await.or_else(|error| self.unknown(Some(sent.clone()), error))
     }
 
     pub async fn run<E: From<OutboxError>>(
@@ -109,7 +141,7 @@ impl<'a> Request<'a> {
         let (mut last, mut signatures) = (None::<Submitted>, 0);
         loop {
             let heads = match self.search(last.as_ref()).await {
-                Ok(Found::Used(used)) => return Ok(OutboxAnswer::Used(used)),
+                Ok(Found::Used(answer)) => return Ok(answer),
                 Ok(Found::Free(heads)) => heads,
                 Err(error) => return Ok(self.unknown(last.map(|it| it.0), error)?),
             };
@@ -126,10 +158,7 @@ impl<'a> Request<'a> {
             signatures += 1;
             match self.submit(&sent).await {
                 Ok(receipt) if receipt.entry().outcome == Outcome::Applied => {
-                    let (used, claiming) =
-                        (Used::Settled(sent, receipt), &self.wallets[..self.claimants.len()]);
-                    tell(&used, self.order.reference, None, claiming).await?;
-                    return Ok(OutboxAnswer::Used(used));
+                    return Ok(self.applied(Used::Settled(sent, receipt)).await?);
                 }
                 unknown @ Err(SubmitError::Unknown(_)) => {
                     return Ok(OutboxAnswer::Open(sent, unknown));
@@ -146,28 +175,42 @@ impl<'a> Request<'a> {
     }
 
     /// The key's entry as of now, or else the order to sign.
-    pub async fn find_or_draft(&self) -> Result<Result<Used, Transfer>, OutboxError> {
+    pub async fn find_or_draft(&self) -> Result<Result<OutboxAnswer, Transfer>, OutboxError> {
         Ok(match self.outbox.search(self.query(true), self.patience()).await? {
-            Found::Used(used) => Ok(used),
+            Found::Used(answer) => Ok(answer),
             Found::Free(heads) => Err(self.draft(&heads).await?),
         })
     }
 
+    /// The ledger has applied this call's own transfer, so the claiming books had no other use.
+    async fn applied(&self, used: Used) -> Result<OutboxAnswer, OutboxError> {
+        let candidate = |it: &Arc<Wallet>| Candidate {
+            used: used.clone(),
+            wallet: it.clone(),
+            is_carried: false,
+        };
+        let (question, candidates) = (self.question(), self.claiming().iter().map(candidate));
+        let answer = self.outbox.choose(&question, candidates.collect());
+        answer.expect("a wallet has claimed").keep(&question).await
+    }
+
+    fn question(&self) -> Question<'_> {
+        let Self { group, derived, ref order, ref ids, .. } = *self;
+        Question { key: order.reference, wallets: ids, group, order: Some(order), derived }
+    }
+
     fn query(&self, is_strict: bool) -> Query<'_> {
-        let Self { wallets, heeds_folder, .. } = self;
-        let (key, moment) = (self.order.reference, Instant::now());
-        Query {
-            key,
-            wallets,
-            moment,
-            is_strict,
-            heeds_folder: *heeds_folder,
-            order: Some(&self.order),
-            at_hand: None,
-        }
+        let Self { ref wallets, heeds_folder, .. } = *self;
+        let (question, moment) = (self.question(), Instant::now());
+        Query { question, wallets, moment, is_strict, heeds_folder, at_hand: None }
     }
 
     async fn draft(&self, heads: &[Head]) -> Result<Transfer, OutboxError> {
+        for wallet in self.claiming().iter().filter(|_| self.heeds_folder) {
+            if let Some(fences) = &wallet.fences {
+                Box::pin(fences.add(self.order.reference)).await;
+            }
+        }
         let mut deadline = self.outbox.client.now().await + self.lifetime;
         if let Some(cut_off) = self.cut_off {
             deadline = deadline.min(cut_off) - CUT_OFF_SPREAD.mul_f64(rand::random());

@@ -4,15 +4,18 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use tidewater_protocol::{BookEntry, Receipt, Reference, Transfer, TransferId, Verified, WalletId};
+use tidewater_protocol::{
+    BookEntry, Receipt, Reference, Timestamp, Transfer, TransferId, Verified, WalletId,
+};
 use tokio::sync::{Mutex, OnceCell};
 
 use super::OutboxError;
 use super::carry::Debt;
 use super::earlier::{EarlierFiles, EarlierOrder};
+use super::fences::Fences;
 use super::told::Told;
 use super::used::Used;
-use crate::book::blocking;
+use crate::book::{Horizon, blocking, has_trace};
 use crate::reads::earlier_entry;
 use crate::{Book, Client, ReadError};
 
@@ -22,7 +25,11 @@ pub(super) const BOOKS: &str = "books";
 pub(super) struct Wallet {
     pub id: WalletId,
     pub book: Book,
+    /// A second copy, for what a short one cannot vouch for (O8). It is read only then.
+    whole: Book,
     pub told: Told,
+    /// There are none if the first release cannot read the network's genesis.
+    pub fences: Option<Fences>,
     pub files: EarlierFiles,
     /// The file that says that those have been carried over.
     pub carried_mark: PathBuf,
@@ -45,14 +52,17 @@ impl Wallet {
         let network = client.network().committee().network();
         let name = format!("{network}-{id}");
         let stem = folder.join(BOOKS).join(&name);
-        // An earlier `pay-file` kept its orders there, where only the book shows them to this outbox.
-        let horizon = horizon.filter(|_| !folder.join(name).with_extension("db").exists());
+        let horizon = Some(Horizon::new(stem.with_extension("since"), horizon));
+        let files = EarlierFiles::new(folder, network, id);
+        let is_early = client.network().epochs().first().parameters().added.is_empty();
         Self {
             id,
             told: Told::new(stem.with_extension("told")),
-            files: EarlierFiles::new(folder, network, id),
+            fences: is_early.then(|| Fences::new(files.clone(), stem.with_extension("fenced"))),
+            files,
             carried_mark: stem.with_extension("carried"),
-            book: Book::new(client.clone(), id, stem, horizon),
+            book: Book::new(client.clone(), id, stem.with_extension("rust"), horizon),
+            whole: Book::new(client.clone(), id, stem.with_extension("whole"), None),
             debt: Debt::default(),
             has_files: OnceCell::new(),
             told_at: RwLock::default(),
@@ -75,10 +85,15 @@ impl Wallet {
         Ok(snapshot.lineage)
     }
 
-    /// Whether an outbox of any SDK has used the folder for this wallet. Each names its copy after it.
+    /// A copy that no horizon has cut short.
+    pub async fn whole_book(&self) -> Result<Book, ReadError> {
+        let is_whole = self.book.snapshot(None).await?.since() == Timestamp(0);
+        Ok(if is_whole { &self.book } else { &self.whole }.clone())
+    }
+
+    /// Whether an outbox of any SDK or release has used the folder for this wallet.
     pub fn has_paid_here(&self) -> bool {
-        let names = ["", "java", "python", "told"];
-        names.iter().any(|it| self.carried_mark.with_extension(it).exists())
+        has_trace(&self.carried_mark)
     }
 
     pub async fn has_earlier_files(&self) -> Result<bool, OutboxError> {
@@ -89,15 +104,12 @@ impl Wallet {
         self.has_files.get_or_try_init(look).await.copied()
     }
 
-    /// The folder's answers for a key, the oldest first. A told one is needed only if the book has none.
-    pub async fn kept(&self, key: Reference, is_in_book: bool) -> Result<Vec<Kept>, OutboxError> {
+    /// The folder's answers for a key.
+    pub async fn kept(&self, key: Reference) -> Result<Vec<Kept>, OutboxError> {
         // One look at a name that is absent takes less time than a change of threads.
         let earlier = if self.has_earlier_files().await? { self.files.latest(key)? } else { None };
         let earlier = earlier.filter(|it| it.belongs_to(self.id)).map(Kept::Earlier);
-        Ok(earlier
-            .into_iter()
-            .chain(self.told.get(key).filter(|_| !is_in_book).map(Kept::Told))
-            .collect())
+        Ok(earlier.into_iter().chain(self.told.get(key).map(Kept::Told)).collect())
     }
 
     /// The transfer of an entry. `at_hand` may be that one.

@@ -164,15 +164,15 @@ impl Client {
         .await
     }
 
-    /// The same for those from a time on, up to a position.
+    /// The same for those from a time on, up to a position. A debit that stands for no entry gives `None`.
     pub(crate) async fn debits_since(
         &self,
         (wallet, currency): Account,
         since: Timestamp,
         until: Position,
-    ) -> Result<Vec<EarlierDebit>, ReadError> {
+    ) -> Result<Vec<Option<EarlierDebit>>, ReadError> {
         let end = self.confirmed_debit_count(wallet, currency).await?.into();
-        let keep = |it: LogRecord| entry_of(wallet, &it).filter(|_| it.position <= until);
+        let keep = |it: LogRecord| (it.position <= until).then(|| entry_of(wallet, &it));
         self.history(Start::Since(since), end, keep).await
     }
 

@@ -22,7 +22,7 @@ pub fn expiry(now: Timestamp, life: Duration) -> Timestamp {
 }
 
 /// Whether `stored`, which an outbox has taken for the same order, has the same life if it is a hold.
-pub fn is_repeat(wanted: &Order, stored: &Transfer) -> bool {
+pub(crate) fn is_repeat(wanted: &Order, stored: &Transfer) -> bool {
     let (Action::Hold { terms }, Ok(Action::Hold { terms: first })) =
         (&wanted.action, stored.action())
     else {

@@ -4,7 +4,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use tidewater_client::{
-    BalanceAnswer, BalanceQuery, Client, LogRecord, Outbox, Search, StatementPage, StatementQuery,
+    BalanceAnswer, BalanceQuery, Client, LogRecord, Meaning, Outbox, OutboxAnswer, Question,
+    Search, StatementPage, StatementQuery,
 };
 use tidewater_protocol::{
     Balance, BookEntry, BookStatus, Currency, Head, Height, Outcome, Position, Reference,
@@ -247,4 +248,56 @@ async fn a_search_never_gives_the_head_of_a_copy_that_has_caught_up_meanwhile() 
         book.catch_up().await.unwrap();
         searching.await.unwrap();
     }
+}
+
+/// Its payments are 11 to 0 days old.
+fn twelve_days() -> Log {
+    Log::new(0, (0..12).rev().map(|days| days * DAY))
+}
+
+#[tokio::test]
+async fn a_folder_forgets_no_key_when_its_copy_is_lost_or_no_longer_leads_to_the_head() {
+    for is_lost in [true, false] {
+        let (log, folder) = (twelve_days(), tempfile::tempdir().unwrap());
+        let start = async |days| {
+            Outbox::new(log.client(Lie::None).await, folder.path()).with_horizon(DAY * days)
+        };
+        assert_eq!(log.found(&start(20).await, 1).await, [Some(0)]);
+        if is_lost {
+            let books = std::fs::read_dir(folder.path().join("books")).unwrap();
+            books.for_each(|it| _ = std::fs::remove_dir_all(it.unwrap().path()));
+        } else {
+            log.records.lock().unwrap().pop();
+            log.pay(12, Duration::ZERO);
+        }
+        assert_eq!(log.found(&start(1).await, 11).await, Vec::from_iter((0..11).map(Some)));
+    }
+}
+
+#[tokio::test]
+async fn a_running_outbox_reads_as_far_back_as_another_has() {
+    let (log, folder) = (twelve_days(), tempfile::tempdir().unwrap());
+    let whole = Outbox::new(log.client(Lie::None).await, folder.path());
+    let short = whole.clone().with_horizon(DAY * 9 / 2);
+    assert_eq!(log.found(&short, 1).await, [None]);
+    assert_eq!(log.found(&whole, 1).await, [Some(0)]);
+    assert_eq!(log.found(&short, 2).await, [Some(0), Some(1)]);
+}
+
+#[tokio::test]
+async fn a_cancellation_reads_beyond_the_horizon_and_the_folder_keeps_what_it_finds() {
+    let (log, folder) = (twelve_days(), tempfile::tempdir().unwrap());
+    let client = log.client(Lie::None).await;
+    let outbox = Outbox::new(client.clone(), folder.path()).with_horizon(DAY * 9 / 2);
+    let (wallets, now) = ([log.keys.wallet(0)], std::time::Instant::now());
+    let mut note = log.keys.draft(&[(0, 0)], tidewater_protocol::Action::Note);
+    (note.reference, note.memo) = (key(0), b"cancelled".into());
+    let question = Question { order: Some(&note), ..Question::look_up(&wallets, key(0)) };
+    let answer = outbox.ask(question, now).await.unwrap();
+    let Some(OutboxAnswer::Final(answer)) = answer else { panic!("{answer:?}") };
+    assert_eq!(answer.meaning(), Meaning::Applied);
+    assert!(matches!(outbox.book(wallets[0]).search(key(1)).await, Ok(Search::Free(_))));
+    let name = format!("books/{}-{}.told", log.keys.committee.network(), wallets[0]);
+    let told = std::fs::read_to_string(folder.path().join(name)).unwrap();
+    assert!(told.contains(&format!("{} {}", key(0), answer.id())));
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use tidewater_client::{
-    Client, Outbox, OutboxAnswer, OutboxError, Reason, Scope, SubmitError, Used, with_reference,
+    Client, Outbox, OutboxAnswer, OutboxError, Reason, Scope, SubmitError, with_reference,
 };
 use tidewater_protocol::{
     Action, Currency, HoldTerms, Leg, Order, Receipt, Reference, Signatory, Timestamp, Transfer,
@@ -144,11 +144,14 @@ fn of_error(error: OutboxError) -> Answer {
 }
 
 fn of_cancel(answer: Result<OutboxAnswer, OutboxError>) -> Answer {
-    match answer {
-        Ok(OutboxAnswer::Used(used)) if used.is_note() => {
-            Answer { word: "cancelled", id: Some(used.id()), reason: String::new() }
+    let Ok(OutboxAnswer::Final(answer)) = answer else {
+        return Answer::bare("error", format!("{answer:?}"));
+    };
+    match answer.clone().into_receipt() {
+        Ok((_, receipt)) => Answer::of(&receipt),
+        Err(OutboxError::Cancelled(id)) => {
+            Answer { word: "cancelled", id: Some(id), reason: String::new() }
         }
-        Ok(OutboxAnswer::Used(Used::Settled(_, receipt))) => Answer::of(&receipt),
-        other => Answer::bare("error", format!("{other:?}")),
+        Err(error) => of_error(error),
     }
 }

@@ -23,7 +23,7 @@ fn key(random: &mut StdRng) -> Reference {
 }
 
 #[derive(Default)]
-struct PlainMap(HashMap<Reference, BookEntry>, u64);
+struct PlainMap(HashMap<Reference, Vec<BookEntry>>, u64);
 
 impl PlainMap {
     fn next(&mut self, random: &mut StdRng, count: usize) -> Vec<BookEntry> {
@@ -31,9 +31,10 @@ impl PlainMap {
             self.1 += 1;
             let (key, is_paid) = (key(random), random.random_bool(0.7));
             let entry = BookEntry::new(key, Position(self.1), is_paid);
-            let kept = self.0.entry(key).or_insert(entry);
-            if is_paid && !kept.is_paid() {
-                *kept = entry;
+            let kept = self.0.entry(key).or_default();
+            let paid_count = kept.iter().filter(|it| it.is_paid()).count();
+            if kept.is_empty() || (is_paid && paid_count < MOST_PAID) {
+                kept.push(entry);
             }
             entry
         };
@@ -42,7 +43,7 @@ impl PlainMap {
 
     fn check(&self, index: &Index, random: &mut StdRng) {
         for key in self.0.keys().copied().chain((0..2000).map(|_| key(random))) {
-            assert_eq!(index.get(key).unwrap(), self.0.get(&key).copied());
+            assert_eq!(index.get(key).unwrap(), self.0.get(&key).cloned().unwrap_or_default());
         }
     }
 }
@@ -92,9 +93,18 @@ fn a_run_that_ends_at_any_boundary_has_all_its_keys() {
             Vec::from_iter((0..count).map(|it| BookEntry::new(key(it), Position(7), true)));
         let mut index = Index::default();
         index.add(folder.path(), entries.clone()).unwrap();
-        assert!(entries.iter().all(|&it| index.get(it.key().unwrap()).unwrap() == Some(it)));
-        assert_eq!(index.get(key(count)).unwrap(), None);
+        assert!(entries.iter().all(|&it| index.get(it.key().unwrap()).unwrap() == [it]));
+        assert_eq!(index.get(key(count)).unwrap(), []);
     }
+}
+
+#[test]
+fn a_key_whose_entries_cross_a_boundary_has_them_all() {
+    let (folder, mut index) = (tempfile::tempdir().unwrap(), Index::default());
+    let key = |number: u64| Reference(u128::from(number / 7).to_be_bytes());
+    let entries = Vec::from_iter((0..7000).map(|it| BookEntry::new(key(it), Position(it), true)));
+    index.add(folder.path(), entries.clone()).unwrap();
+    assert!(entries.chunks(7).all(|it| index.get(it[0].key().unwrap()).unwrap() == it));
 }
 
 #[test]
@@ -102,7 +112,7 @@ fn an_opening_entry_is_no_key() {
     let (folder, mut index) = (tempfile::tempdir().unwrap(), Index::default());
     let opening = BookEntry::opening(Currency::USD, 0, Position(3));
     index.add(folder.path(), vec![opening]).unwrap();
-    assert_eq!(index.get(Reference::from_text("USD").unwrap()).unwrap(), None);
+    assert_eq!(index.get(Reference::from_text("USD").unwrap()).unwrap(), []);
 }
 
 #[test]
@@ -115,14 +125,15 @@ fn a_slow_merge_runs_beside_what_is_added_and_loses_nothing() {
     index.compact(folder.path(), Some(&mut slow)).unwrap();
     assert!(slow.is_some() && index.runs().len() == FAN_IN);
     let (before, size) = (index.clone(), map.0.len());
+    let entry_count = map.0.values().map(Vec::len).sum::<usize>();
     while slow.is_some() {
         index.add(folder.path(), map.next(random, 100)).unwrap();
         index.compact(folder.path(), Some(&mut slow)).unwrap();
     }
-    assert!(index.runs().iter().any(|it| it.len() == size));
+    assert!(index.runs().iter().any(|it| it.len() == entry_count));
     map.check(&index, random);
     // A search that began earlier still has its runs.
-    assert_eq!(map.0.keys().filter(|&&it| before.get(it).unwrap().is_some()).count(), size);
+    assert_eq!(map.0.keys().filter(|&&it| !before.get(it).unwrap().is_empty()).count(), size);
 }
 
 #[test]
@@ -158,9 +169,8 @@ fn damage_anywhere_is_an_error_and_never_a_missing_key() {
         }
         fs::write(path, &bytes).unwrap();
         if let Some(copy) = shelf.load().filter(|_| bytes != sound) {
-            let found = Vec::from_iter(
-                map.0.iter().map(|(&key, &it)| copy.get(key).map(|got| got == Some(it))),
-            );
+            let found =
+                Vec::from_iter(map.0.iter().map(|(&key, it)| copy.get(key).map(|got| got == *it)));
             assert!(found.iter().any(Result::is_err) && found.into_iter().flatten().all(|it| it));
         }
         fs::write(path, sound).unwrap();

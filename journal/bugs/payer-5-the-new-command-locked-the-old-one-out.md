@@ -1,0 +1,13 @@
+# payer-5: in version 6, the new command locked the old one out
+
+**Found by** a test of the command and the SDKs from outside.
+
+**How it showed.** On a network in version 6, the new `pay-file --dry-run` said to use the earlier program. That one then refused its own database: "a newer release has written" it.
+
+**Cause.** The command opened the old database, which migrates it, and checked the network's version only afterwards.
+
+**Fix.** The one place that opens such a database checks the version first. That covers `send`, `cancel`, `payment draft` and `pay-file`.
+
+**Test.** `below_version_7_the_command_leaves_an_earlier_database_as_it_is`.
+
+**Cost.** None. From version 7 the database is still migrated, and the old program can no longer pay there anyway once the book is open.
