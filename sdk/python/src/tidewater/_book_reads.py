@@ -1,5 +1,6 @@
 """Reads a wallet's book from validators that may lie. Each page is proven as it comes."""
 
+import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -17,6 +18,9 @@ T = TypeVar("T")
 
 # As many as always fit in a URL.
 _POSITIONS_AT_ONCE = 256
+# A validator that gives only a part of what was asked, and fewer than these in a second, goes to
+# the back. Or a liar could give one true item just in time, and set the pace of the whole reading.
+_LEAST_ENTRIES, _LEAST_RECORDS = 16_384, 128
 
 
 class Page(NamedTuple):
@@ -40,13 +44,15 @@ class BookReads:
 
     def _page(self, start: int, end: int, origin: str, head: bytes, validator: Connection) -> Page:
         path = f"wallets/{self._wallet}/book/entries?from={start}&end={end}&{origin}"
-        answer = validator.call_patiently(path)
+        began, answer = time.monotonic(), validator.call_patiently(path)
         before, packed = unhex(answer["head_before"], 20), bytes.fromhex(answer["entries"])
         entries = unpack(packed)
         if not 1 <= len(entries) <= end - start or head_after(before, packed) != head:
             raise InvalidProof("the page does not lead to the book's head")
         if len(entries) < end - start and entries[0].is_opening:
             raise InvalidProof("the page ends among the opening entries")
+        if len(entries) < min(end - start, (time.monotonic() - began) * _LEAST_ENTRIES):
+            self._roster.demote(validator)
         return Page(before, entries)
 
     def records(self, positions: Iterable[int]) -> dict[int, Record]:
@@ -57,13 +63,15 @@ class BookReads:
         return dict(zip(wanted, found, strict=True))
 
     def _first_records(self, positions: list[int], validator: Connection) -> list[Record]:
-        listed = ",".join(map(str, positions))
+        began, listed = time.monotonic(), ",".join(map(str, positions))
         path = f"wallets/{self._wallet}/records?positions={listed}&proofs=true"
         records = [
             self._roster.record(validator, it) for it in validator.call_patiently(path)["records"]
         ]
         if not records or [it.receipt.position for it in records] != positions[: len(records)]:
             raise InvalidProof("the records are from other positions")
+        if len(records) < min(len(positions), (time.monotonic() - began) * _LEAST_RECORDS):
+            self._roster.demote(validator)
         return records
 
     def debits_after(

@@ -4,13 +4,12 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import contextmanager
-from functools import partial
 from typing import TypeVar
 
 from ._roster import Roster
-from .endpoint import Connection, read_is_over
+from .endpoint import Connection
 from .errors import TidewaterError, Unavailable
 
 T = TypeVar("T")
@@ -40,15 +39,16 @@ class Race:
     def run(self, ask: Callable[[Connection, "Race"], T]) -> T:
         """The first good answer. Whoever was started earlier, and has lost, goes to the back."""
         line, failure, wanted = self._roster.line(), "", 1
-        enlist = partial(read_is_over.set, self._is_over)
-        unasked, threads = list(line), ThreadPoolExecutor(len(line), initializer=enlist)
+        unasked = list(line)
         asking: dict[Future[T], Connection] = {}
         asked_at: dict[Future[T], float] = {}
         try:
             while unasked or asking:
                 while unasked and len(asking) < wanted:
                     connection = unasked.pop(0)
-                    answer = threads.submit(self._roster.ask, lambda it: ask(it, self), connection)
+                    answer = self._roster.start_asking(
+                        lambda it: ask(it, self), connection, self._is_over
+                    )
                     asking[answer], asked_at[answer] = connection, time.monotonic()
                 self._busy_s, left_s = 0, math.inf
                 if not unasked and 3 * len(asking) < len(line):
@@ -68,7 +68,6 @@ class Race:
                     failure = str(error)
         finally:
             self._is_over.set()
-            threads.shutdown(wait=False)
         raise Unavailable(f"no validator gave a complete statement: {failure}")
 
     @contextmanager

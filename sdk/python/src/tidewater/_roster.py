@@ -8,7 +8,7 @@ import random
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -22,6 +22,7 @@ from ._dissent import Dissent
 from ._forks import in_each_process
 from ._passes import Passes
 from ._pressure import Pressure
+from ._threads import start
 from .committee import Committee
 from .endpoint import Connection, Denied, Endpoint, read_is_over
 from .epochs import Chain, Epochs
@@ -109,9 +110,8 @@ class Roster:
         """
         unasked, failure = self.line(), "too few validators agree"
         denials: list[Denied] = []
-        asking: set[Future[T]] = set()
+        asking: dict[Future[T], tuple[Connection, float]] = {}
         spare, widen_at, is_over = 0, time.monotonic() + _PATIENCE_S, threading.Event()
-        threads = ThreadPoolExecutor(len(unasked), initializer=partial(read_is_over.set, is_over))
         size, failures, give_up_at = len(unasked), 0, math.inf
         try:
             while unasked or asking:
@@ -122,9 +122,14 @@ class Roster:
                 if time.monotonic() >= widen_at:
                     spare, widen_at = 2 * spare + wanted, time.monotonic() + _PATIENCE_S
                 while unasked and len(asking) < wanted + spare:
-                    asking.add(threads.submit(self.ask, ask, unasked.pop(0)))
-                done, asking = wait(asking, max(widen_at - time.monotonic(), 0), FIRST_COMPLETED)
+                    connection = unasked.pop(0)
+                    asking[self.start_asking(ask, connection, is_over)] = (
+                        connection,
+                        time.monotonic(),
+                    )
+                done, _ = wait(asking, max(widen_at - time.monotonic(), 0), FIRST_COMPLETED)
                 for answer in done:
+                    del asking[answer]
                     failures += answer.exception() is not None
                     try:
                         yield answer.result()
@@ -135,7 +140,12 @@ class Roster:
                         failure = str(error)
         finally:
             is_over.set()
-            threads.shutdown(wait=False)
+            # Or each read of a task would wait for the same silent ones. The preferred one may only
+            # be busy with this client's transfers, so it stays until it fails.
+            for answer, (connection, asked_at) in asking.items():
+                is_silent = not answer.done() and time.monotonic() - asked_at >= _PATIENCE_S
+                if is_silent and connection is not self.preferred:
+                    self.demote(connection)
         self.check_denials(denials)
         raise Unavailable(failure)
 
@@ -241,10 +251,8 @@ class Roster:
     def _start_comparing(
         self, connections: list[Connection], dissent: Dissent
     ) -> list[Future[None]]:
-        threads = ThreadPoolExecutor(len(connections))
-        calls = [threads.submit(self._compare, it, dissent) for it in connections]
-        threads.shutdown(wait=False)
-        return calls
+        """The program's exit waits for these, since they may show that it was deceived."""
+        return [start(partial(self._compare, it, dissent), daemon=False) for it in connections]
 
     def _compare(self, connection: Connection, dissent: Dissent) -> None:
         """Learns this validator's epoch, and whether its chain is a rival of another's (K6)."""
@@ -300,6 +308,17 @@ class Roster:
             )
 
         return [connect(member) for member in members]
+
+    def start_asking(
+        self, ask: Callable[[Connection], T], connection: Connection, is_over: threading.Event
+    ) -> Future[T]:
+        """As `ask`, on a thread that repeats no call once the read `is_over`."""
+
+        def run() -> T:
+            read_is_over.set(is_over)
+            return self.ask(ask, connection)
+
+        return start(run)
 
     def ask(self, ask: Callable[[Connection], T], connection: Connection) -> T:
         """One validator's answer. If it has none, or a false one, it goes to the back."""

@@ -7,12 +7,14 @@ transfer waiting.
 import threading
 import time
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, wait
 from contextlib import suppress
+from functools import partial
 from queue import Empty, Queue
 from typing import TypeVar
 
 from ._submission import GROUP_SIZE
+from ._threads import start
 from .transfer import Transfer
 
 T = TypeVar("T")
@@ -32,30 +34,40 @@ def send_all(
 
     def dispatch() -> None:
         is_last = False
-        while not is_last:
-            room.acquire()
-            group, is_last = _gather(waiting)
-            if group:
-                groups.append(threads.submit(send, group))
-                groups[-1].add_done_callback(lambda _: room.release())
+        try:
+            while not is_last:
+                room.acquire()
+                group, is_last = _gather(waiting)
+                if group:
+                    groups.append(start(partial(send, group)))
+                    groups[-1].add_done_callback(lambda _: room.release())
+        finally:
+            # Whatever has failed, as when no thread can be started, the caller must not wait here.
+            has_ended.set()
+            while not is_last:
+                is_last = waiting.get() is None
 
     def finish() -> list[R]:
         waiting.put(None)
+        wait([dispatcher])
+        wait(groups)
         dispatcher.result()
         return [result for group in groups for result in group.result()]
 
-    with ThreadPoolExecutor(_GROUPS_AT_ONCE + 1) as threads:
-        dispatcher = threads.submit(dispatch)
-        try:
-            for transfer in transfers:
-                if not isinstance(transfer, kind):
-                    raise TypeError(f"expected a signed Transfer, not {type(transfer).__name__}")
-                waiting.put(transfer)
-        except BaseException as error:
-            results = vars(error)["results"] = finish()
-            error.add_note(f"the first {len(results)} transfers were sent: see its `results`")
-            raise
-        return finish()
+    has_ended = threading.Event()
+    dispatcher = start(dispatch)
+    try:
+        for transfer in transfers:
+            if not isinstance(transfer, kind):
+                raise TypeError(f"expected a signed Transfer, not {type(transfer).__name__}")
+            if has_ended.is_set():
+                break
+            waiting.put(transfer)
+    except BaseException as error:
+        results = vars(error)["results"] = finish()
+        error.add_note(f"the first {len(results)} transfers were sent: see its `results`")
+        raise
+    return finish()
 
 
 def _gather(waiting: Queue[T | None]) -> tuple[list[T], bool]:

@@ -1,6 +1,7 @@
 """HTTP calls to one validator, which may be dead, slow or hostile."""
 
 import json
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -51,6 +52,14 @@ class Endpoint:
     """The bearer token that this validator's operator issued. It goes nowhere else."""
     authority: str | None = None
     """The path of a PEM certificate authority to trust for it, instead of the system's."""
+
+    def __post_init__(self) -> None:
+        """The HTTP library would show a token that it cannot send in its error."""
+        if self.token is not None:
+            object.__setattr__(self, "token", token := self.token.strip())
+            if not re.fullmatch("[ -~]*", token):
+                why = "has a character that is not printable ASCII, perhaps an invisible one"
+                raise ValueError(f"the token for the member {self.member} {why}")
 
 
 class CallFailed(Unavailable):

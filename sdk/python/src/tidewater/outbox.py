@@ -28,9 +28,14 @@ from .proofs import Receipt, Record
 from .transfer import Order, Party, Signer, Transfer
 
 Sign = Callable[[Transfer], Transfer]
-_SignAll = Callable[[list[Request]], list[Transfer]]
+# It may sign only the first few.
+_SignSome = Callable[[list[Request]], list[Transfer]]
 
 _RETRY_S = 0.25
+# An order's time runs from its signature, so what a slow signer has signed by then is sent.
+_SIGNING_S = 1
+# A group that has waited this long for the signer searches again, since its heads have aged.
+_LONGEST_TURN_WAIT_S = 10
 _UPGRADING = "an outbox pays only in protocol version 7, so ask the members to raise the version"
 
 
@@ -63,7 +68,7 @@ class Outbox:
         again with the same one, or `cancel` it. Raises `ReferenceInUse` if it names other contents,
         and `Forbidden` if the client may not read a payer's wallet.
         """
-        [result] = self._pay([self._request(order)], partial(_sign_all, sign))
+        [result] = self._pay([self._request(order)], partial(_sign_some, sign))
         if isinstance(result, NoReceipt):
             raise result
         return result
@@ -78,12 +83,15 @@ class Outbox:
 
         # A turn for each order would cost a change of threads for each.
         def sign_in_turn(group: list[Request]) -> list[Transfer]:
-            with turn:
+            if not turn.acquire(timeout=_LONGEST_TURN_WAIT_S):
+                return []
+            try:
                 if not failures:
-                    try:
-                        return _sign_all(sign, group)
-                    except Exception as error:
-                        failures.append(error)
+                    return _sign_some(sign, group)
+            except Exception as error:
+                failures.append(error)
+            finally:
+                turn.release()
             raise failures[0]
 
         requests = map(self._request, takewhile(lambda _: not failures, orders))
@@ -97,7 +105,7 @@ class Outbox:
         """
         note = self._note(self._client._meet(owner), reference, b"cancelled")
         request = self._request(note)
-        self._run([request], partial(_sign_all, lambda it: it.signed_by(owner)))
+        self._run([request], partial(_sign_some, lambda it: it.signed_by(owner)))
         if isinstance(ending := request.ending, NoReceipt):
             raise ending
         assert isinstance(ending, Used)
@@ -105,18 +113,19 @@ class Outbox:
             raise ending.undone()
         return ending.record
 
-    def _pay(self, group: list[Request], sign: _SignAll) -> list[Receipt | NoReceipt]:
+    def _pay(self, group: list[Request], sign: _SignSome) -> list[Receipt | NoReceipt]:
         self._run(group, sign)
         endings = [(it.order, it.ending) for it in group if it.ending]
         return [end.answer(order) if isinstance(end, Used) else end for order, end in endings]
 
-    def _run(self, group: list[Request], sign: _SignAll) -> None:
+    def _run(self, group: list[Request], sign: _SignSome) -> None:
         """Gives each its ending."""
         while group := self._search_patiently(group):
             # Of those with one reference, the later ones wait for the first.
             firsts = {it.order.reference: it for it in reversed(group)}
             sending = [it for it in group if firsts[it.order.reference] is it]
             signed = sign(sending)
+            del sending[len(signed) :]
             results = self._client._submit(signed)
             for request, transfer, result in zip(sending, signed, results, strict=True):
                 request.take(transfer, result)
@@ -166,7 +175,7 @@ class Outbox:
             return Request(self._client, self._keys_of, note, carries_over=True)
 
         def enter(group: list[Request]) -> list[bool]:
-            self._run(group, partial(_sign_all, lambda it: it.signed_by(signer)))
+            self._run(group, partial(_sign_some, lambda it: it.signed_by(signer)))
             return [isinstance(it.ending, Used) for it in group]
 
         # The folder goes on answering, so a signer that fails here stops no payment.
@@ -187,8 +196,13 @@ class Outbox:
         return Request(self._client, self._keys_of, order)
 
 
-def _sign_all(sign: Sign, group: list[Request]) -> list[Transfer]:
-    return [_signed(it.unsigned(), sign) for it in group]
+def _sign_some(sign: Sign, group: list[Request]) -> list[Transfer]:
+    due, signed = time.monotonic() + _SIGNING_S, list[Transfer]()
+    for request in group:
+        signed.append(_signed(request.unsigned(), sign))
+        if time.monotonic() > due:
+            break
+    return signed
 
 
 def _signed(unsigned: Transfer, sign: Sign) -> Transfer:

@@ -3,13 +3,14 @@
 import select
 import subprocess
 import threading
+import time
 from contextlib import suppress
 from dataclasses import dataclass, field
 
 from ._forks import in_each_process
 from .transfer import is_signature
 
-# How long a signer's command may take. An order has usually expired by then.
+# How long a signature may take, with the wait for its turn. An order has usually expired by then.
 _TIMEOUT_S = 30
 _LONGEST_LINE = 256
 
@@ -55,19 +56,26 @@ class ResidentSigner:
         self._process: subprocess.Popen[bytes] | None = None
 
     def sign(self, message: bytes) -> bytes:
-        with self._turn:
-            try:
-                # One that has ended since its last answer is started again.
-                answer = (self._process and self._ask(message)) or self._start_and_ask(message)
-                with suppress(ValueError):
-                    signature = bytes.fromhex(answer.decode())
-                    if is_signature(signature, self.key, message):
-                        return signature
-                why = "did not give that key's signature" if answer else "ended without an answer"
-                raise OSError(f"the signer of the key {self.key} failed: its command {why}")
-            except BaseException:
-                self.close()
-                raise
+        due, turn = time.monotonic() + _TIMEOUT_S, self._turn
+        # Half is kept for the signature, so that a long queue gets no sound command killed.
+        if not turn.acquire(timeout=_TIMEOUT_S / 2):
+            why = f"it has been busy with other signatures for {_TIMEOUT_S / 2:g} s"
+            raise TimeoutError(f"the signer of the key {self.key} failed: {why}")
+        try:
+            # One that has ended since its last answer is started again.
+            answer = self._process and self._ask(message, due)
+            answer = answer or self._start_and_ask(message, due)
+            with suppress(ValueError):
+                signature = bytes.fromhex(answer.decode())
+                if is_signature(signature, self.key, message):
+                    return signature
+            why = "did not give that key's signature" if answer else "ended without an answer"
+            raise OSError(f"the signer of the key {self.key} failed: its command {why}")
+        except BaseException:
+            self.close()
+            raise
+        finally:
+            turn.release()
 
     def close(self) -> None:
         """Ends the command. The next signature starts it again."""
@@ -76,20 +84,20 @@ class ResidentSigner:
             with process:
                 process.kill()
 
-    def _start_and_ask(self, message: bytes) -> bytes:
+    def _start_and_ask(self, message: bytes, due: float) -> bytes:
         self.close()
         words, pipe = ["sh", "-c", self._line], subprocess.PIPE
         self._process = subprocess.Popen(words, bufsize=0, stdin=pipe, stdout=pipe)
-        return self._ask(message)
+        return self._ask(message, due)
 
-    def _ask(self, message: bytes) -> bytes:
+    def _ask(self, message: bytes, due: float) -> bytes:
         assert self._process and self._process.stdin and self._process.stdout
         with suppress(BrokenPipeError):
             self._process.stdin.write(message.hex().encode() + b"\n")
         answer, output = b"", select.poll()
         output.register(self._process.stdout)
         while not answer.endswith(b"\n") and len(answer) < _LONGEST_LINE:
-            if not output.poll(_TIMEOUT_S * 1000):
+            if not output.poll(max(due - time.monotonic(), 0) * 1000):
                 failed = f"the signer of the key {self.key} failed"
                 raise TimeoutError(f"{failed}: its command gave no answer in {_TIMEOUT_S} s")
             if not (part := self._process.stdout.read(_LONGEST_LINE)):

@@ -11,8 +11,11 @@ import java.util.List;
  * it comes, so any validator can give the next.
  */
 final class BookPages {
-  /** An honest validator gives more in the time that it has for a page. A liar must not set the pace. */
-  private static final int SHORT_PAGE = 1024;
+  /**
+   * A validator that gives only a part of what was asked, and fewer entries than this in a second, goes
+   * to the back. Or a liar could give short pages just in time, and set the pace of the whole reading.
+   */
+  private static final int LEAST_ENTRIES = 16_384;
 
   private final Roster roster;
   private final BookStatus status;
@@ -59,6 +62,7 @@ final class BookPages {
   }
 
   private Page ask(Connection connection, String path, long wanted, Bytes headAfter) throws InterruptedException {
+    long beganNanos = System.nanoTime();
     JsonNode answer = connection.getPatiently(path);
     var page = new Page(Json.bytes(answer.path("head_before"), Claim.HEAD_SIZE), Json.bytes(answer.path("entries")));
     List<BookEntry> entries = BookEntry.allIn(page.entries);
@@ -67,7 +71,7 @@ final class BookPages {
         "a page of the book has a wrong size");
     unless(entries.size() == wanted || !entries.get(0).isOpening(), "a page ends among the opening entries");
     unless(BookEntry.headAfter(page.headBefore, entries).equals(headAfter), "a page is not of this book");
-    if (entries.size() < Math.min(wanted, SHORT_PAGE)) {
+    if (entries.size() < Math.min(wanted, (System.nanoTime() - beganNanos) / 1e9 * LEAST_ENTRIES)) {
       roster.demote(connection);
     }
     return page;

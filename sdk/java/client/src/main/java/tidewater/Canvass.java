@@ -2,14 +2,17 @@ package tidewater;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Puts one question to validators in order: to as few as will do, and to more if that is slow. */
 final class Canvass<T> implements AutoCloseable {
@@ -30,6 +33,9 @@ final class Canvass<T> implements AutoCloseable {
   private final CompletionService<T> answers;
   private final Roster.Question<T> question;
   private final CountDownLatch over = new CountDownLatch(1);
+  /** Those who have yet to answer, and when each was asked. */
+  private final Map<Connection, Long> askedAtNs = new ConcurrentHashMap<>();
+  private final Consumer<Connection> passOver;
   private int wanted;
   /** How many are asked beyond those that are wanted. */
   private int spare;
@@ -43,7 +49,9 @@ final class Canvass<T> implements AutoCloseable {
   private Long doubtedAtNs;
   private long widenAtNs = System.nanoTime() + PATIENCE_NS;
 
-  Canvass(List<Connection> line, Executor threads, int wanted, Roster.Question<T> question) {
+  /** @param passOver gets those who were silent, or each read of a task would wait for the same ones */
+  Canvass(List<Connection> line, Executor threads, int wanted, Roster.Question<T> question, Consumer<Connection> passOver) {
+    this.passOver = passOver;
     this.size = line.size();
     this.unasked = new ArrayDeque<>(line);
     this.answers = new ExecutorCompletionService<>(threads);
@@ -62,7 +70,8 @@ final class Canvass<T> implements AutoCloseable {
       }
       for (; asking < wanted + spare && !unasked.isEmpty(); asking++) {
         Connection connection = unasked.remove();
-        answers.submit(() -> connection.askUntil(over, question));
+        askedAtNs.put(connection, System.nanoTime());
+        answers.submit(() -> ask(connection));
       }
       stopWaitingForLiars();
       Future<T> answer = answers.poll(widenAtNs - System.nanoTime(), TimeUnit.NANOSECONDS);
@@ -88,12 +97,20 @@ final class Canvass<T> implements AutoCloseable {
     throw new UnavailableException(failure);
   }
 
+  private T ask(Connection connection) throws InterruptedException {
+    try {
+      return connection.askUntil(over, question);
+    } finally {
+      askedAtNs.remove(connection);
+    }
+  }
+
   private void stopWaitingForLiars() {
     if (doubtedAtNs == null && 3 * failures >= size && 3 * (asking + unasked.size()) < size) {
       doubtedAtNs = System.nanoTime();
     }
     if (doubtedAtNs != null && System.nanoTime() - doubtedAtNs >= LAST_CHANCE_NS) {
-      close();
+      over.countDown();
     }
   }
 
@@ -101,5 +118,11 @@ final class Canvass<T> implements AutoCloseable {
   @Override
   public void close() {
     over.countDown();
+    askedAtNs.forEach(
+        (connection, atNs) -> {
+          if (System.nanoTime() - atNs >= PATIENCE_NS) {
+            passOver.accept(connection);
+          }
+        });
   }
 }

@@ -295,7 +295,7 @@ final class Connection {
   static CloseableHttpClient http(Optional<SSLContext> tls, DnsResolver names) {
     var dialer =
         new Dialer(
-            names,
+            new HostAddresses(names),
             tls.map(DefaultClientTlsStrategy::new)
                 .orElseGet(DefaultClientTlsStrategy::createSystemDefault));
     var builder =

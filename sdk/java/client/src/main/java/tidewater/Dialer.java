@@ -1,7 +1,6 @@
 package tidewater;
 
 import java.util.concurrent.CancellationException;
-import org.apache.hc.client5.http.DnsResolver;
 import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.impl.io.DefaultHttpClientConnectionOperator;
 import org.apache.hc.client5.http.ssl.TlsSocketStrategy;
@@ -28,8 +27,8 @@ final class Dialer extends DefaultHttpClientConnectionOperator {
     }
   }
 
-  Dialer(DnsResolver names, TlsSocketStrategy tls) {
-    super(null, names, scheme -> "https".equalsIgnoreCase(scheme) ? tls : null);
+  Dialer(HostAddresses addresses, TlsSocketStrategy tls) {
+    super(addresses::socket, null, addresses, scheme -> "https".equalsIgnoreCase(scheme) ? tls : null);
   }
 
   @Override

@@ -12,6 +12,15 @@ import javax.net.ssl.SSLContext;
  * @param tls whom to trust for it, or null for what {@link Options#tls} says
  */
 public record Endpoint(Address member, URI url, String token, SSLContext tls) {
+  /** Refuses a token that cannot be sent as it is, and does not show it. */
+  public Endpoint {
+    token = token == null ? null : token.strip();
+    if (token != null && !token.matches("[ -~]*")) {
+      throw new IllegalArgumentException(
+          "the token for the member " + member + " has a character that is not printable ASCII, perhaps an invisible one");
+    }
+  }
+
   public Endpoint(Address member, URI url) {
     this(member, url, null, null);
   }

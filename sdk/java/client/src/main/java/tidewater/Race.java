@@ -56,8 +56,7 @@ final class Race {
       for (int asking = 0, wanted = 1; asking > 0 || !unasked.isEmpty(); ) {
         for (; asking < wanted && !unasked.isEmpty(); asking++) {
           Connection connection = unasked.remove();
-          finishes.submit(
-              () -> connection.askUntil(over, it -> new Finish<>(it, question.ask(it, this))));
+          finishes.submit(() -> connection.askUntil(over, roster.demoting(it -> new Finish<>(it, question.ask(it, this)))));
         }
         busyNs.set(0);
         Future<Finish<T>> next = finishes.poll(PATIENCE_NS, TimeUnit.NANOSECONDS);

@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** See {@link Signer#resident}. */
 final class ResidentSigner implements Signer {
@@ -15,10 +19,13 @@ final class ResidentSigner implements Signer {
 
   private final Address publicKey;
   private final String line;
+  private final Duration timeout;
+  private final ReentrantLock turn = new ReentrantLock(true);
   /** Null unless its last answer was sound. */
   private Process process;
 
-  ResidentSigner(Address publicKey, String line) {
+  ResidentSigner(Address publicKey, String line, Duration timeout) {
+    this.timeout = timeout;
     this.publicKey = publicKey;
     this.line = line;
   }
@@ -29,12 +36,32 @@ final class ResidentSigner implements Signer {
   }
 
   @Override
-  public synchronized byte[] sign(byte[] message) {
+  public byte[] sign(byte[] message) {
+    long dueNanos = System.nanoTime() + timeout.toNanos();
+    // Half is kept for the signature, so that a long queue gets no sound command killed.
+    Duration wait = timeout.dividedBy(2);
+    try {
+      if (!turn.tryLock(wait.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw CommandSigner.failure(publicKey, new IOException("it has been busy with other signatures for " + wait.toSeconds() + " s"));
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw CommandSigner.failure(publicKey, new InterruptedIOException("interrupted"));
+    }
+    try {
+      return signInTurn(message, dueNanos);
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private byte[] signInTurn(byte[] message, long dueNanos) {
     boolean isNew = process == null;
     Process asked = isNew ? CommandSigner.start(publicKey, line) : process;
     process = null;
     try {
-      byte[] signature = CommandSigner.checked(publicKey, message, THREADS, () -> ask(asked, message));
+      Duration left = Duration.ofNanos(dueNanos - System.nanoTime());
+      byte[] signature = CommandSigner.checked(publicKey, message, left, THREADS, () -> ask(asked, message));
       process = asked;
       return signature;
     } catch (UncheckedIOException error) {
@@ -43,7 +70,7 @@ final class ResidentSigner implements Signer {
       if (isNew || !(error.getCause().getCause() instanceof IOException)) {
         throw error;
       }
-      return sign(message);
+      return signInTurn(message, dueNanos);
     }
   }
 

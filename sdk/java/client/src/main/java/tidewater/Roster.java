@@ -248,15 +248,25 @@ final class Roster {
   }
 
   <T> Canvass<T> canvass(int wanted, Question<T> question) {
-    Question<T> demoting =
-        connection -> {
-          try {
-            return question.ask(connection);
-          } catch (TidewaterException error) {
-            demote(connection);
-            throw error;
-          }
-        };
-    return new Canvass<>(line(), threads, wanted, demoting);
+    return new Canvass<>(line(), threads, wanted, demoting(question), this::passOver);
+  }
+
+  /** Whoever has no answer to it, or a false one, goes to the back. */
+  <T> Question<T> demoting(Question<T> question) {
+    return connection -> {
+      try {
+        return question.ask(connection);
+      } catch (TidewaterException error) {
+        demote(connection);
+        throw error;
+      }
+    };
+  }
+
+  /** The preferred one may only be busy with this client's transfers, so it stays until it fails. */
+  private synchronized void passOver(Connection silent) {
+    if (silent != preferred) {
+      demote(silent);
+    }
   }
 }

@@ -20,7 +20,7 @@ public interface Signer {
    * the message in hexadecimal, and answers with a line that has the signature.
    */
   static Signer resident(Address publicKey, String line) {
-    return new ResidentSigner(publicKey, line);
+    return new ResidentSigner(publicKey, line, CommandSigner.TIMEOUT);
   }
 
   Address publicKey();

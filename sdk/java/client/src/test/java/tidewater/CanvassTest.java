@@ -38,7 +38,7 @@ class CanvassTest {
           }
         };
     int waitedFor = 0;
-    try (var answers = new Canvass<>(line, THREADS, 67, question)) {
+    try (var answers = new Canvass<>(line, THREADS, 67, question, silent -> {})) {
       for (int count = 0; count < 67; count++) {
         waitedFor += answers.next() ? 1 : 0;
       }
@@ -68,7 +68,7 @@ class CanvassTest {
           }
           return connection.getPatiently("status").toString();
         };
-    try (var answers = new Canvass<>(line, THREADS, 1, question)) {
+    try (var answers = new Canvass<>(line, THREADS, 1, question, silent -> {})) {
       assertThrows(UnavailableException.class, answers::next);
     } finally {
       liar.stop(0);
@@ -106,7 +106,7 @@ class CanvassTest {
             hasEnded.complete(null);
           }
         };
-    try (var answers = new Canvass<>(line, THREADS, 1, question)) {
+    try (var answers = new Canvass<>(line, THREADS, 1, question, silent -> {})) {
       assertEquals("another", answers.next());
     }
     isOver.complete(null);
