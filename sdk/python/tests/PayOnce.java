@@ -42,7 +42,11 @@ public class PayOnce {
             ? new Outbox(client, folder, Duration.ofSeconds(Long.parseLong(given.get("horizon_s"))))
             : new Outbox(client, folder);
     try {
-      System.out.println(outbox.submit(order, sign).isApplied() ? "applied" : "rejected");
+      if (given.containsKey("cancel")) {
+        System.out.println(outbox.cancel(own, order.reference()).isPaid() ? "applied" : "cancelled");
+      } else {
+        System.out.println(outbox.submit(order, sign).isApplied() ? "applied" : "rejected");
+      }
     } catch (NoReceiptException error) {
       System.out.println(error.getClass().getSimpleName().toLowerCase(Locale.ROOT));
     }

@@ -24,8 +24,12 @@ if "life_s" in given:
     order = replace(order, deadline_us=client.now_us() + int(given["life_s"]) * 10**6)
 time.sleep(int(given.get("delay_s", 0)))
 horizon = timedelta(seconds=int(given["horizon_s"])) if "horizon_s" in given else None
+outbox = Outbox(client, given["outbox"], horizon)
 try:
-    receipt = Outbox(client, given["outbox"], horizon).submit(order, lambda it: it.signed_by(*keys))
-    print("applied" if receipt.applied else "rejected")
+    if "cancel" in given:
+        print("applied" if outbox.cancel(keys[0], order.reference).paid else "cancelled")
+    else:
+        receipt = outbox.submit(order, lambda it: it.signed_by(*keys))
+        print("applied" if receipt.applied else "rejected")
 except NoReceipt as error:
     print(type(error).__name__.lower().removesuffix("outcome"))

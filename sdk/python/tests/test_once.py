@@ -27,7 +27,8 @@ from tidewater import (
     reference_text,
 )
 
-SCENARIOS = json.loads((ROOT / "sdk/once.json").read_text())["scenarios"]
+CASES = json.loads((ROOT / "sdk/once.json").read_text())
+SCENARIOS = CASES["scenarios"] + CASES.get("more_scenarios", [])
 DAMAGE = {
     "empty": lambda data: b"",
     "truncate": lambda data: data[:-1],

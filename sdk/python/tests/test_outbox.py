@@ -11,7 +11,6 @@ import pytest
 from conftest import Localnet, signed
 
 from tidewater import (
-    Cancelled,
     Expired,
     Forbidden,
     Leg,
@@ -284,12 +283,11 @@ def test_a_note_makes_no_key_look_paid(localnet: Localnet) -> None:
     outbox = Outbox(client, localnet.folder / "outbox")
     paid = outbox.submit(invoice(localnet, "PAID", 7), lambda it: it.signed_by(alice))
     note = outbox._note(alice.party, reference("UNPAID"), f"carried {paid.id.hex()}".encode())
-    for order, sign in (
-        (note, lambda it: it.signed_by(alice)),
-        (invoice(localnet, "UNPAID", 7), never),
-    ):
-        with pytest.raises(Cancelled):
-            outbox.submit(order, sign)
+    assert outbox.submit(note, lambda it: it.signed_by(alice)).applied
+    with pytest.raises(ReferenceInUse):
+        outbox.submit(invoice(localnet, "UNPAID", 7), never)
+    with pytest.raises(ReferenceInUse):
+        outbox.cancel(alice, reference("UNPAID"))
 
 
 def test_a_rejection_that_cannot_be_stored_is_not_told(localnet: Localnet) -> None:

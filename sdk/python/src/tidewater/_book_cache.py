@@ -26,11 +26,13 @@ class Extent(NamedTuple):
     timestamp_us: int = 0
     """With the height, it names the block after which the book was so."""
     since_us: int = 0
-    """Older entries may be left out. It is 0 unless an outbox has a horizon."""
+    """Older entries may be left out. It is 0 if none is."""
     is_open: bool = False
     """Whether it has more than opening entries, which can change until then."""
     debit_counts: dict[str, int] = {}
     """By currency, the earlier debits that it has."""
+    debits_end: int = -1
+    """None of those has a later position."""
 
 
 class BookCache:

@@ -8,7 +8,7 @@ from typing import NamedTuple, Self
 from ._address import address_bytes
 from ._codec import text
 from ._deadline_claims import counts_for, has_claim
-from .actions import Note
+from .actions import Note, Seize
 from .proofs import Record
 
 _LAYOUT = struct.Struct("<16sQ")
@@ -16,6 +16,8 @@ _UNPAID, _OPENING = 1 << 63, 1 << 62
 # Only in a copy: an earlier debit that an outbox has made, and may have told as the answer.
 _BY_OUTBOX = 1 << 61
 _HEAD_BYTES = 20
+# Of one key. It bounds the work for a reference that many fees bear.
+_MOST_PAID = 8
 
 
 class Entry(NamedTuple):
@@ -55,7 +57,8 @@ class Entry(NamedTuple):
         """Whether this record has made it. After an accepted loss, another may have its place."""
         order = record.transfer.order
         keys = [it.key for it in order.claims if order.signers[it.signer].wallet == wallet]
-        keys += [order.reference] * counts_for(wallet, record.transfer)
+        is_seizure = isinstance(order.action, Seize) and order.signers[0].wallet == wallet
+        keys += [order.reference] * (counts_for(wallet, record.transfer) or is_seizure)
         is_same = self.position == record.receipt.position
         is_same &= self.is_paid == _is_entered_as_paid(record)
         return is_same and self.key in keys
@@ -65,9 +68,15 @@ def _is_entered_as_paid(record: Record) -> bool:
     return record.receipt.applied and not isinstance(record.transfer.order.action, Note)
 
 
-def rank(word: int) -> int:
-    """Of a key's entries the least answers: a paid one, then an old outbox's, then the first."""
-    return word ^ _BY_OUTBOX
+def rank(word: int) -> tuple[bool, int]:
+    """A key's entries count by position, but an old outbox's debits come first."""
+    return not word & _BY_OUTBOX, word % _BY_OUTBOX
+
+
+def worth_keeping(words: Iterable[int]) -> list[int]:
+    """Of a key's entries, the first and the first few paid ones."""
+    first, *later = sorted(set(words), key=rank)
+    return [first, *[it for it in later if it < _OPENING][: _MOST_PAID - (first < _OPENING)]]
 
 
 def pack(entries: Iterable[Entry]) -> bytes:

@@ -83,11 +83,15 @@ class BookReads:
         history = History(self._accounts, closing, self._entry, opening.position)
         return history.after(height, count)
 
-    def debits_since(self, opening: Entry, since_us: int) -> list[Entry]:
-        """The same from a time on."""
+    def debits_since(self, opening: Entry, since_us: int) -> tuple[list[Entry], bool]:
+        """The same from a time on, and whether that leaves none out."""
+
+        def keep(debit: Record) -> list[Entry | None] | None:
+            return [self._entry(debit)] if debit.receipt.position <= opening.position else None
+
         closing = self._accounts.recent(DebitCount, self._wallet, opening.currency)
-        entries = History(self._accounts, closing, self._entry).since(since_us)
-        return [it for it in entries if it.position <= opening.position]
+        debits = History(self._accounts, closing, keep).since(since_us)
+        return [entry for [entry] in debits if entry], len(debits) == opening.debit_count
 
     def _entry(self, debit: Record) -> Entry | None:
         key = bytes(debit.transfer.order.reference)

@@ -6,8 +6,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from ._answers import BEYOND_ANY_LIFETIME_US, Use
 from ._deadline_claims import has_claim, is_payer
-from ._used import BEYOND_ANY_LIFETIME_US, Used, has_lost_its_claim, look_up
+from ._fences import is_fence
+from ._used import has_lost_its_claim, look_up
 from .client import Client
 from .errors import Expired
 from .transfer import Transfer, debited_by
@@ -22,28 +24,29 @@ class OldOrder(NamedTuple):
     was_told: bool
     """Whether a caller has heard that it was rejected for good."""
 
-    def final_answer(self, client: Client) -> Used | None:
+    def final_answer(self, client: Client, wallet: str) -> Use | None:
         """Raises `Unavailable` if that is not known yet."""
         id, order = self.transfer.id, self.transfer.order
         # An order with a claim fails once the book is open, so it need not be waited for.
         is_live = order.deadline_us < client.now_us() + BEYOND_ANY_LIFETIME_US
         if self.was_told or (is_live and not has_claim(self.transfer)):
-            record = look_up(client, id).record
+            record = look_up(client, id)
         else:
             record = None
             with suppress(Expired):
                 record = client.lookup(id)
-        if not record or has_lost_its_claim(record):
-            return Used(id, None) if self.was_told else None
-        return Used(id, record) if record.paid or self.is_early or self.was_told else None
+        if record and has_lost_its_claim(record):
+            record = None
+        is_final = self.was_told or (record and (record.paid or self.is_early))
+        return Use(wallet, id, record, is_carried=True) if is_final else None
 
-    def answer_to_carry(self, client: Client) -> Used | None:
+    def answer_to_carry(self, client: Client, wallet: str) -> Use | None:
         """The same, unless it is an applied payment, which is among the wallet's debits."""
         is_payment = bool(debited_by(self.transfer.order))
         if is_payment and not (self.is_early or self.was_told):
             return None
-        used = self.final_answer(client)
-        return None if used and used.is_paid and is_payment else used
+        use = self.final_answer(client, wallet)
+        return None if use and use.record and use.record.paid and is_payment else use
 
 
 class OldOrders:
@@ -58,7 +61,7 @@ class OldOrders:
         if key not in self.keys:
             return None
         attempt = 0
-        while self._path(key, attempt + 1).exists():
+        while (path := self._path(key, attempt + 1)).exists() and not is_fence(path):
             attempt += 1
         lines = (path := self._path(key, attempt)).read_text().split()
         # Several orders may share a file, with a line for each.

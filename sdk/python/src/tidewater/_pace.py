@@ -6,9 +6,10 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import contextmanager
+from functools import partial
 from typing import TypeVar
 
-from ._roster import Roster
+from ._roster import Roster, start_for_read
 from .endpoint import Connection
 from .errors import TidewaterError, Unavailable
 
@@ -46,9 +47,8 @@ class Race:
             while unasked or asking:
                 while unasked and len(asking) < wanted:
                     connection = unasked.pop(0)
-                    answer = self._roster.start_asking(
-                        lambda it: ask(it, self), connection, self._is_over
-                    )
+                    work = partial(self._roster.ask, lambda it: ask(it, self), connection)
+                    answer = start_for_read(work, self._is_over)
                     asking[answer], asked_at[answer] = connection, time.monotonic()
                 self._busy_s, left_s = 0, math.inf
                 if not unasked and 3 * len(asking) < len(line):

@@ -6,15 +6,16 @@ Only a key's entry is final. So after any result but "applied", the books are se
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import replace
 
+from ._answers import Answer, Kind, Use, final_answer, is_cancellation
 from ._book_entries import Entry, rank
 from ._deadline_claims import not_claiming
-from ._used import Used, used_by
+from ._used import Undecided, carried_by, look_up
 from ._wallet_keys import WalletKeys
-from .actions import Release, Settle
+from .actions import HELD, Release, Settle
 from .client import Client
 from .errors import Expired, NoReceipt, Refused, Unavailable, UnknownOutcome
 from .proofs import Outcome, Receipt, Record
@@ -25,6 +26,7 @@ _MAX_SIGNATURES = 4
 _LEAST_LIFETIME_US = 10**6
 # Up to this much is taken off a cut-off, so that a repeat is not the very order that has failed.
 _JITTER_US = 100_000
+_TOO_LATE = Outcome.NO_HOLD, Outcome.HOLD_EXPIRED
 
 
 class Request:
@@ -45,79 +47,135 @@ class Request:
             client._read_for(party)
         self.order, self.carries_over, self._client = order, carries_over, client
         self.payers = list(map(keys_of, sorted(payers_of(order, client._own_wallets))))
-        self.ending: Used | Receipt | NoReceipt | None = None
-        self.wanted: tuple[WalletKeys, Entry] | None = None
-        """The entry that a search has found, whose record `conclude` needs."""
+        self.ending: Answer | NoReceipt | None = None
+        self.wanted: list[tuple[WalletKeys, Entry]] = []
+        """The entries that a search has found, whose records `conclude` needs."""
+        self.late_id: bytes | None = None
+        """That of its end of a hold, if that came too late. No book has it yet (O4)."""
         now_us, longest_us = client.now_us(), int(client.epochs.newest.max_deadline_ahead_s * 1e6)
         self._lifetime_us = client._lifetimes.lifetime_us(order.deadline_us, now_us, longest_us)
         # No wait moves a deadline that the caller has chosen.
         self._cut_off_us = client._lifetimes.cut_off_us(order.deadline_us)
-        self.patience_s = max(self._lifetime_us, 0) / 1e6 + client._resolve_timeout_s
+        self._patience_s = max(self._lifetime_us, 0) / 1e6 + client._resolve_timeout_s
         self._began, self._fresh = time.monotonic(), -math.inf
         self._heads: dict[str, bytes] = {}
-        self._folders_answers: list[Used] = []
+        self._failing_since = math.inf
+        self._old_answers: list[Use] = []
+        self._told: list[tuple[str, bytes]] = []
+        # By wallet, what a reading of the whole book has found.
+        self._older: dict[str, list[Entry]] = {}
         self._last: tuple[Transfer, Receipt | NoReceipt] | None = None
         self._signatures = 0
 
     def distrust_copies(self) -> None:
         self._fresh = time.monotonic()
 
+    def fail(self, cause: Unavailable, began: float, is_hopeless: bool) -> None:
+        """A search that `began` then has failed. The request ends once that has lasted long."""
+        self.distrust_copies()
+        self._failing_since = min(self._failing_since, began)
+        if is_hopeless or time.monotonic() - self._failing_since >= self._patience_s:
+            self.ending = self.ending or self._unknown(cause)
+
     def search(self) -> None:
         self._search_books()
-        # Only "paid" cannot have changed since the copy was read.
-        is_no = self._folders_answers or (self.wanted and not self.wanted[1].is_paid)
-        if self._fresh < self._began and is_no:
-            self._fresh = self._began
+        is_used = self.wanted or self._told or self._old_answers
+        if is_used and not any(entry.is_paid for _, entry in self.wanted) and self._may_be_old():
             self._search_books()
 
-    def _search_books(self) -> None:
-        key, found, self._heads = self.order.reference, list[tuple[WalletKeys, Entry]](), {}
-        for payer in self.payers:
-            if isinstance(result := payer.book.search(key, self._fresh), Entry):
-                found.append((payer, result))
-            else:
-                self._heads[payer.wallet] = result
-        self.wanted = min(found, key=lambda it: rank(it[1].word), default=None)
-        # After the books, so that a head from after a loss is claimed for no key that it freed.
-        answers = [] if self.carries_over else [it.folders_answer(key) for it in self.payers]
-        self._folders_answers = list(filter(None, answers))
+    def _may_be_old(self) -> bool:
+        """True at most once. From then on, copies catch up to the start of the request."""
+        may_be_old, self._fresh = self._fresh < self._began, max(self._fresh, self._began)
+        return may_be_old
 
-    def conclude(self, record: Record | None) -> None:
-        """Ends the request, unless an order is to be signed. `record` is the `wanted` one."""
-        answers = list(self._folders_answers)
-        if self.wanted and record:
-            payer, entry = self.wanted
-            if not entry.stands_for(payer.wallet, record):
+    def _search_books(self) -> None:
+        key, self.wanted, self._heads = self.order.reference, [], {}
+        for payer in self.payers:
+            found = payer.book.search(key, self._fresh)
+            # A cancellation says that nothing was paid, so it needs the whole book (O8).
+            is_short = payer.book.since_us and payer.wallet not in self._older
+            if isinstance(found, bytes) and is_short and is_cancellation(self.order):
+                self._older[payer.wallet] = payer.book.search_whole(key)
+                found = payer.book.search(key, self._fresh)
+            if isinstance(found, bytes):
+                self._heads[payer.wallet], found = found, self._older.get(payer.wallet, [])
+            self.wanted += [(payer, it) for it in found]
+        self.wanted.sort(key=lambda it: rank(it[1].word))
+        if not self.carries_over:
+            # After the books, so that a head from after a loss is claimed for no key that it freed.
+            self._old_answers = [use for it in self.payers if (use := it.old_answer(key))]
+            self._told = [(it.wallet, id) for it in self.payers if (id := it.told_id(key))]
+
+    def conclude(self, records: Mapping[int, Record]) -> bool:
+        """Says whether an order is to be signed. `records` has the `wanted` ones, by position."""
+        uses = self._uses(records) or self._hold_with_this_key()
+        self._failing_since = math.inf
+        if answer := self._answer(uses):
+            # Only "applied" cannot have changed since the copy was read.
+            if answer.kind is Kind.APPLIED or not self._may_be_old():
+                self._tell(answer, uses)
+            return False
+        if not self._last or self._is_worth_another(self._last[1]):
+            return True
+        sent, result = self._last
+        if isinstance(result, Receipt) and result.outcome in _TOO_LATE:
+            self.late_id = sent.id if self._keep(self.payers, sent.id) else None
+        else:
+            self.ending = _unpaid_so_far(sent, result)
+        return False
+
+    def _answer(self, uses: list[Use]) -> Answer | None:
+        wallets = [it.wallet for it in self.payers]
+        return final_answer(self.order.reference, wallets, self.order, uses)
+
+    def _uses(self, records: Mapping[int, Record]) -> list[Use]:
+        entered = [(payer.wallet, records[entry.position]) for payer, entry in self.wanted]
+        for (payer, entry), (wallet, record) in zip(self.wanted, entered, strict=True):
+            if not entry.stands_for(wallet, record):
+                self._older.clear()
                 payer.book.forget()
                 raise Unavailable("the log has changed under the copy of a book")
-            answers.append(used_by(self._client, entry.key, record))
-        if used := min(answers, key=lambda it: not it.is_paid, default=None):
-            self.ending = self._tell(used)
-        elif hold := self._hold_with_this_key():
-            self.ending = Used(hold.transfer.id, hold)
-        elif self._last and not self._is_worth_another(self._last[1]):
-            self.ending = _unpaid_so_far(*self._last)
+        known: dict[bytes, Record | None] = {it.transfer.id: it for _, it in entered}
 
-    def _tell(self, used: Used) -> Used | NoReceipt:
-        """An accepted loss can undo a "no", so the folder has it before the caller does."""
-        key = self.order.reference
-        # Another's payment is a "no" too, but not to a note.
-        is_no = not used.is_paid or used.conflicts_with(self.order)
-        try:
-            for payer in self.payers:
-                if is_no and payer.wallet not in self._heads:
-                    payer.told.add({key: used.id})
-        except OSError as error:
-            return self.unknown(error)
-        return used
+        def named(wallet: str, id: bytes, is_carried: bool = False) -> Use:
+            if id not in known:
+                known[id] = look_up(self._client, id)
+            return Use(wallet, id, known[id], is_carried)
 
-    def _hold_with_this_key(self) -> Record | None:
+        uses = self._old_answers + [named(*it) for it in self._told]
+        for wallet, record in entered:
+            carried = None if self.carries_over else carried_by(record)
+            uses.append(named(wallet, carried or record.transfer.id, bool(carried)))
+        return uses
+
+    def _hold_with_this_key(self) -> list[Use]:
         """A hold owns its reference. Every desk would give that, and get the first's receipt."""
         if not isinstance(action := self.order.action, Settle | Release):
-            return None
+            return []
         if not isinstance(hold := self._client._find(TransferId.of(action.hold)), Record):
-            raise Unavailable(f"no validator shows the hold {action.hold.hex()}")
-        return hold if hold.transfer.order.reference == self.order.reference else None
+            raise Undecided(f"no validator shows the hold {action.hold.hex()}")
+        is_its_own = hold.transfer.order.reference == self.order.reference
+        return [Use(HELD, hold.transfer.id, hold)] if is_its_own else []
+
+    def _tell(self, answer: Answer, uses: list[Use]) -> None:
+        """The folder first gets what a loss could undo (O3), or a later copy could lack (O7)."""
+        record, wallets = answer.use.record, {it.wallet for it in uses if it.id == answer.use.id}
+        keepers = [
+            it
+            for it in self.payers
+            if it.wallet in wallets
+            and (answer.is_kept or (record and record.receipt.timestamp_us < it.book.since_us))
+        ]
+        if self._keep(keepers, answer.use.id):
+            self.ending = answer
+
+    def _keep(self, keepers: list[WalletKeys], id: bytes) -> bool:
+        try:
+            for payer in keepers:
+                payer.told.add({self.order.reference: id})
+        except OSError as error:
+            self.ending = self._unknown(error)
+        return not self.ending
 
     def _is_worth_another(self, result: Receipt | NoReceipt) -> bool:
         if self._signatures >= _MAX_SIGNATURES:
@@ -154,17 +212,18 @@ class Request:
             payer.book.expect(self.order.reference)
         if isinstance(result, UnknownOutcome):
             self.ending = result
-        elif isinstance(result, Receipt) and Record(sent, result).paid:
-            self.ending = Used(sent.id, Record(sent, result))
+        elif isinstance(result, Receipt) and result.applied:
+            answer = self._answer([Use(self.payers[0].wallet, sent.id, Record(sent, result))])
+            self.ending = answer if answer and answer.kind is Kind.APPLIED else None
 
-    def unknown(self, cause: Exception) -> UnknownOutcome:
+    def _unknown(self, cause: Exception) -> UnknownOutcome:
         transfer = self._last[0] if self._last else self.order.signed_by()
         why = f"cannot learn whether its reference has been paid: {cause}"
         return UnknownOutcome(transfer.id, why)
 
 
-def _unpaid_so_far(sent: Transfer, result: Receipt | NoReceipt) -> Receipt | NoReceipt:
-    if isinstance(result, NoReceipt) or result.outcome in (Outcome.NO_HOLD, Outcome.HOLD_EXPIRED):
+def _unpaid_so_far(sent: Transfer, result: Receipt | NoReceipt) -> NoReceipt:
+    if isinstance(result, NoReceipt):
         return result
     if result.outcome is Outcome.DUPLICATE_REFERENCE or result.applied:
         return UnknownOutcome(sent.id, "its reference is used up, by a transfer that was not found")

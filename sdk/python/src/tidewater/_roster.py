@@ -46,6 +46,16 @@ _REFRESH_TIMEOUT_S = 3
 _FETCH_TIMEOUT_S = 60
 
 
+def start_for_read(work: Callable[[], T], is_over: threading.Event) -> Future[T]:
+    """On a thread that repeats no call once the read `is_over`."""
+
+    def run() -> T:
+        read_is_over.set(is_over)
+        return work()
+
+    return start(run)
+
+
 def _no_dissent(chain: Chain, line: list[Connection]) -> Dissent:
     return Dissent(chain.newest.epoch, min(chain.newest.one_honest, len(line)))
 
@@ -123,10 +133,8 @@ class Roster:
                     spare, widen_at = 2 * spare + wanted, time.monotonic() + _PATIENCE_S
                 while unasked and len(asking) < wanted + spare:
                     connection = unasked.pop(0)
-                    asking[self.start_asking(ask, connection, is_over)] = (
-                        connection,
-                        time.monotonic(),
-                    )
+                    answer = start_for_read(partial(self.ask, ask, connection), is_over)
+                    asking[answer] = connection, time.monotonic()
                 done, _ = wait(asking, max(widen_at - time.monotonic(), 0), FIRST_COMPLETED)
                 for answer in done:
                     del asking[answer]
@@ -308,17 +316,6 @@ class Roster:
             )
 
         return [connect(member) for member in members]
-
-    def start_asking(
-        self, ask: Callable[[Connection], T], connection: Connection, is_over: threading.Event
-    ) -> Future[T]:
-        """As `ask`, on a thread that repeats no call once the read `is_over`."""
-
-        def run() -> T:
-            read_is_over.set(is_over)
-            return self.ask(ask, connection)
-
-        return start(run)
 
     def ask(self, ask: Callable[[Connection], T], connection: Connection) -> T:
         """One validator's answer. If it has none, or a false one, it goes to the back."""

@@ -3,17 +3,14 @@
 All SDKs and the command share this file (sdk/README.md). It is only ever appended to.
 """
 
-import os
-import re
 import threading
 from contextlib import suppress
-from hashlib import sha256
 from pathlib import Path
 
-from ._durable import sync_folder
+from ._durable import append, checked_lines, checked_texts
 from ._forks import in_each_process
 
-_LINE = re.compile(rb"(?m)^(([0-9a-f]{32}) ([0-9a-f]{64})) ([0-9a-f]{8})$")
+_KEY_AND_ID = rb"[0-9a-f]{32} [0-9a-f]{64}"
 
 
 class Told:
@@ -33,9 +30,8 @@ class Told:
         with self._lock, suppress(FileNotFoundError, NotADirectoryError):
             status = self._path.stat()
             if (status.st_ino, status.st_size) != self._seen:
-                for text, key, id, check in _LINE.findall(self._path.read_bytes()):
-                    if check == _check(text):
-                        self.ids.setdefault(bytes.fromhex(key.decode()), bytes.fromhex(id.decode()))
+                for text in checked_texts(self._path.read_bytes(), _KEY_AND_ID):
+                    self.ids.setdefault(*map(bytes.fromhex, text.split()))
                 self._seen = status.st_ino, status.st_size
 
     def add(self, answers: dict[bytes, bytes]) -> None:
@@ -43,18 +39,6 @@ class Told:
         with self._lock:
             if not (new := {key: id for key, id in answers.items() if key not in self.ids}):
                 return
-            texts = [f"{key.hex()} {id.hex()}".encode() for key, id in new.items()]
-            lines = b"".join(b"\n" + it + b" " + _check(it) for it in texts)
-            self._path.parent.mkdir(parents=True, exist_ok=True)
-            with self._path.open("ab") as file:
-                file.write(lines)
-                file.flush()
-                os.fsync(file)
-                inode = os.fstat(file.fileno()).st_ino
-            sync_folder(self._path.parent)
+            lines = checked_lines(f"{key.hex()} {id.hex()}" for key, id in new.items())
+            self._seen = append(self._path, lines), self._seen[1] + len(lines)
             self.ids |= new
-            self._seen = inode, self._seen[1] + len(lines)
-
-
-def _check(text: bytes) -> bytes:
-    return sha256(text).hexdigest()[:8].encode()

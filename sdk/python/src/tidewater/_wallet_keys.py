@@ -3,16 +3,19 @@
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
 
+from ._answers import Use
 from ._book import Book
+from ._fences import Fences
 from ._forks import in_each_process
+from ._horizon import Horizon
 from ._old_orders import OldOrders
 from ._told import Told
-from ._used import Used, look_up
+from ._used import Undecided
 from .client import Client
 
 # After a note has failed, as for want of a key.
@@ -25,10 +28,10 @@ class WalletKeys:
     ) -> None:
         name = f"{client.genesis.network.hex()}-{wallet}"
         self.wallet, self._client = wallet, client
-        # `pay-file` has kept its orders there, so only the ledger shows them, however old.
-        self._horizon = None if (folder / f"{name}.db").exists() else horizon
-        self.book = Book(client._accounts, wallet, folder / f"books/{name}.python", self._since_us)
+        copy = folder / f"books/{name}.python-2"
+        self.book = Book(client._accounts, wallet, copy, Horizon(folder, name, horizon))
         self.told = Told(folder / f"books/{name}.told")
+        self._fences = Fences(folder, name) if client.genesis._suits_first_release else None
         self._old = OldOrders(folder, client.genesis.network, wallet)
         self._old_are_read = folder / f"books/{name}.carried"
         in_each_process(self, WalletKeys._make_locks)
@@ -39,12 +42,22 @@ class WalletKeys:
     def _make_locks(self) -> None:
         self._carrying = threading.Lock()
 
-    def folders_answer(self, key: bytes) -> Used | None:
-        if (old := self._old.latest(key)) and (used := old.final_answer(self._client)):
-            return used
+    def old_answer(self, key: bytes) -> Use | None:
+        """The final answer that an earlier release has stored."""
+        try:
+            old = self._old.latest(key)
+        except (OSError, ValueError) as error:
+            raise Undecided(f"the outbox has a file that cannot be read: {error}") from error
+        return old.final_answer(self._client, self.wallet) if old else None
+
+    def told_id(self, key: bytes) -> bytes | None:
         self.told.read()
-        id = self.told.ids.get(key)
-        return look_up(self._client, id) if id else None
+        return self.told.ids.get(key)
+
+    def fence(self, keys: Iterable[bytes]) -> None:
+        """Call it before an order under these keys is signed."""
+        if self._fences:
+            self._fences.add(keys)
 
     def carry_over(self, note: Callable[[dict[bytes, bytes]], bool]) -> None:
         """Has the book use up each key that only the folder has an answer for.
@@ -54,6 +67,8 @@ class WalletKeys:
         self.book.catch_up()
         self.told.read()
         with self._carrying:
+            if self._fences:
+                self._fences.add_earlier(self.book.entered_keys)
             state = self.book.generation, self._client.epochs.newest.epoch
             if state != self._carried or time.monotonic() >= self._retry_at:
                 self._tell_old_answers()
@@ -61,6 +76,9 @@ class WalletKeys:
                 is_done = not owed or note(owed)
                 self._carried = state
                 self._retry_at = math.inf if is_done else time.monotonic() + _CARRY_RETRY_S
+
+    def carry_over_later(self) -> None:
+        self._retry_at = min(self._retry_at, time.monotonic() + _CARRY_RETRY_S)
 
     def _tell_old_answers(self) -> None:
         if not self._old.keys or self._old_are_read.exists():
@@ -70,8 +88,8 @@ class WalletKeys:
             # A damaged file is an error for its own key only.
             with suppress(ValueError):
                 old = self._old.latest(key)
-                if old and (used := old.answer_to_carry(self._client)):
-                    answers[key] = used.id
+                if old and (use := old.answer_to_carry(self._client, self.wallet)):
+                    answers[key] = use.id
         with suppress(OSError):
             self.told.add(answers)
             self._old_are_read.parent.mkdir(exist_ok=True)
@@ -81,11 +99,5 @@ class WalletKeys:
         return isinstance(self.book.search(key), bytes)
 
     def _is_unpaid(self, key: bytes) -> bool:
-        return isinstance(found := self.book.search(key), bytes) or not found.is_paid
-
-    def _since_us(self, ledger_time_us: int) -> int:
-        """Wrong clocks can leave the ledger's time far ahead, and no payment must age by that."""
-        if self._horizon is None:
-            return 0
-        horizon_us = self._horizon // timedelta(microseconds=1)
-        return max(min(ledger_time_us, time.time_ns() // 1000) - horizon_us, 0)
+        found = self.book.search(key)
+        return isinstance(found, bytes) or not any(it.is_paid for it in found)

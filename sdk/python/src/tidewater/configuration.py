@@ -67,12 +67,16 @@ def encode_rules(document: Json) -> bytes:
     return uint(document["version"], 4) + parameters + sequence(currencies)
 
 
+def added_parameters(parameters: Json) -> list[str]:
+    """The names of those that version 1 did not have."""
+    return sorted(parameters.keys() - _PARAMETERS.keys())
+
+
 def _encode_parameters(parameters: Json) -> bytes:
     # The earliest networks have no `max_new_accounts`.
     present = [name for name in _PARAMETERS if name != "max_new_accounts" or name in parameters]
     first = b"".join(uint(parameters[name], _PARAMETERS[name]) for name in present)
-    names = sorted(parameters.keys() - _PARAMETERS.keys())
-    added = [text(name) + uint(parameters[name], 8) for name in names]
+    added = [text(name) + uint(parameters[name], 8) for name in added_parameters(parameters)]
     return ADDITION + sequence(added) + first if added or first.startswith(ADDITION) else first
 
 

@@ -122,8 +122,10 @@ class ReferenceInUse(NoReceipt):
 class Cancelled(ReferenceInUse):
     """Final: this note has used up the reference, which was not paid and never will be."""
 
-    def __init__(self, id: bytes) -> None:
-        super().__init__(id, "it has cancelled the reference; use a new one")
+    def __init__(
+        self, id: bytes, why: str = "it has cancelled the reference; use a new one"
+    ) -> None:
+        super().__init__(id, why)
 
 
 class UnknownOutcome(NoReceipt):

@@ -9,7 +9,7 @@ from typing import Self
 
 from ._codec import Json, text, unhex, untrusted
 from .committee import Committee, check_possession
-from .configuration import encode_members, encode_rules
+from .configuration import added_parameters, encode_members, encode_rules
 
 
 class Genesis:
@@ -23,6 +23,8 @@ class Genesis:
             self.committee = Committee(self.network, 0, document)
             for member in document["validators"]:
                 check_possession(member)
+        # Its programs know no books, and can read no other genesis.
+        self._suits_first_release = not added_parameters(document["parameters"])
         self.members = list(self.committee.urls)
         """The founders' governance keys, in the order of their indices."""
         self.urls = list(self.committee.urls.values())

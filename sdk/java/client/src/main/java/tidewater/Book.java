@@ -1,19 +1,16 @@
 package tidewater;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /**
  * The keys that one wallet has used up, as an {@link Outbox} knows them: from a copy of the wallet's book
@@ -21,17 +18,13 @@ import java.util.regex.Pattern;
  * validators answer throws {@link UnavailableException}.
  */
 public final class Book {
-  /** Begins the memo of a note that stands for another transfer's answer. */
-  static final String CARRIED = "carried ";
-
-  private static final Pattern CARRIED_ID = Pattern.compile(CARRIED + "([0-9a-f]{64})");
-  private static final Pattern GATEWAYS_VETO = Pattern.compile("(?s)RJCT [A-Z0-9]{4}.*");
-
   final Address wallet;
   final BookCopy copy;
   final ToldAnswers told;
   final OldOrders oldOrders;
   final CarryOver carryOver;
+  /** Only on a network that programs of the first release can use. */
+  final Optional<Fences> fences;
   private final Client client;
 
   /**
@@ -47,14 +40,10 @@ public final class Book {
     /** If not, it was rejected or is a note. Gateways without books rejected a UETR by a payment to themselves. */
     public boolean isPaid() {
       Order order = record.map(it -> it.transfer().order()).orElse(null);
-      return hasPaidEntry()
+      return record.filter(it -> it.receipt().isApplied() && !isNote()).isPresent()
           && !(order.action() instanceof Action.Pay pay
               && pay.legs().stream().allMatch(it -> it.from().equals(it.to()))
-              && GATEWAYS_VETO.matcher(order.memo().toText()).matches());
-    }
-
-    private boolean hasPaidEntry() {
-      return record.filter(it -> it.receipt().isApplied() && !isNote()).isPresent();
+              && order.memo().toText().startsWith("RJCT "));
     }
 
     public boolean isNote() {
@@ -70,11 +59,10 @@ public final class Book {
   Book(Client client, Path folder, Address wallet, Optional<Duration> horizon) {
     String name = client.genesis().network() + "-" + wallet;
     Path stem = folder.resolve("books").resolve(name);
-    // An older `pay-file` kept its orders there, so only the debits show them, however old.
-    boolean hasDatabase = Files.exists(folder.resolve(name + ".db"));
     this.client = client;
     this.wallet = wallet;
-    this.copy = new BookCopy(client, wallet, stem, horizon.filter(it -> !hasDatabase));
+    this.copy = new BookCopy(client, wallet, stem, new Horizon(folder, name, horizon));
+    this.fences = Optional.of(new Fences(folder, name)).filter(it -> client.genesis().isReadByFirstReleases());
     this.told = new ToldAnswers(Path.of(stem + ".told"));
     this.oldOrders = new OldOrders(client, folder, wallet);
     this.carryOver = new CarryOver(client, this, Path.of(stem + ".carried"));
@@ -93,9 +81,25 @@ public final class Book {
     carryOver.run();
   }
 
-  /** Empty if the key has not been used so far. */
+  /**
+   * Empty if the key has not been used so far. The transfer may bear another reference, or be another
+   * wallet's, so ask {@link Outbox#lookUp} whether a reference was paid. An unpaid one is synced to the folder.
+   */
   public Optional<Found> search(Reference key) throws IOException, InterruptedException {
-    return found(key, Optional.ofNullable(copy.search(List.of(key)).used().get(key)), Optional.empty());
+    Sighting sighting = sight(key).withFolder();
+    Found found =
+        () -> {
+          Use use = holderOf(sighting);
+          sighting.keep(use, !use.isPaid());
+          return use;
+        };
+    return Optional.of(found).filter(it -> sighting.isUsed());
+  }
+
+  /** The same by the book alone: it neither heeds the folder nor writes to it, so it gives no final answer. */
+  public Optional<Found> searchLedger(Reference key) throws InterruptedException {
+    Sighting sighting = sight(key);
+    return Optional.<Found>of(() -> holderOf(sighting)).filter(it -> sighting.isUsed());
   }
 
   /** Whether the copy has an entry for it. That fetches no record, and leaves out the folder's own answers. */
@@ -131,7 +135,7 @@ public final class Book {
       }
     }
     if (!unseen.isEmpty()) {
-      throw new UnavailableException("two readings of the debits differ; if that lasts, delete books/*.java-debits");
+      throw new UnavailableException("two readings of the debits differ; if that lasts, delete books/*.java-earlier");
     }
     return kept;
   }
@@ -142,78 +146,11 @@ public final class Book {
     return copy.earlierFingerprint();
   }
 
-  /**
-   * Joins what a search of the copy has found with the folder's own answer, which counts as the key's first.
-   *
-   * @param inHand spares a call if it is the entry's record
-   */
-  Optional<Found> found(Reference key, Optional<BookEntry> entry, Optional<LogRecord> inHand)
-      throws IOException, InterruptedException {
-    Optional<OldOrders.Filed> filed = carryOver.hasOldOrders() ? oldOrders.latest(key) : Optional.empty();
-    if (entry.isEmpty()) {
-      return folderAnswer(key, filed, Optional.empty()).map(it -> () -> tell(key, it));
-    }
-    long position = entry.get().position();
-    BookRecords.Wanted record = inHand.filter(it -> it.receipt().position() == position).isPresent() ? inHand::get : copy.records.want(position);
-    return Optional.of(
-        () -> {
-          Use entered = useOf(key, entry.get(), record.await());
-          Optional<Use> own = folderAnswer(key, filed, Optional.of(entered));
-          return tell(key, own.filter(it -> it.isPaid() || !entered.isPaid()).orElse(entered));
-        });
+  Sighting sight(Reference key) throws InterruptedException {
+    return new Sighting(client, this, key, copy.search(List.of(key)).used().getOrDefault(key, List.of()), List.of());
   }
 
-  private Use useOf(Reference key, BookEntry entry, LogRecord record) throws InterruptedException {
-    var use = new Use(record);
-    if (!keysOf(record.transfer()).contains(key) || use.hasPaidEntry() != entry.isPaid()) {
-      catchUp();
-      throw new UnavailableException("the log no longer has the transfer that used " + key);
-    }
-    var carried = CARRIED_ID.matcher(record.transfer().order().memo().toText());
-    Use named = use.isNote() && carried.matches() ? lookUp(Bytes.fromHex(carried.group(1))) : use;
-    // Whoever can sign a note chooses its memo, and must not make a key look paid.
-    return named.record.stream().allMatch(it -> bears(it.transfer(), key)) ? named : use;
-  }
-
-  /** Its answer is looked up only if it is another than the book's. */
-  private Optional<Use> folderAnswer(Reference key, Optional<OldOrders.Filed> filed, Optional<Use> entered)
-      throws IOException, InterruptedException {
-    Optional<TransferId> known = entered.map(Use::id);
-    if (filed.isPresent()) {
-      boolean isKnown = known.equals(Optional.of(filed.get().transfer().id()));
-      Optional<Use> old = isKnown ? entered : oldOrders.answerOf(filed.get());
-      if (old.isPresent()) {
-        return old;
-      }
-    }
-    Optional<Bytes> id = told.idOf(key);
-    return id.isEmpty() || id.equals(known.map(TransferId::bytes)) ? entered : Optional.of(lookUp(id.get()));
-  }
-
-  private Use lookUp(Bytes told) throws InterruptedException {
-    var id = new TransferId(told, Optional.of(client.genesis().network()));
-    return new Use(id, client.reads.loggedInTheEnd(id).filter(it -> !it.receipt().outcome().isAboutAClaim()));
-  }
-
-  /** An accepted loss can undo a rejection, so the folder has it before anybody hears it. */
-  private Use tell(Reference key, Use use) throws IOException {
-    if (!use.isPaid()) {
-      var answers = new HashMap<Reference, Bytes>();
-      answers.put(key, use.id.bytes());
-      use.record.ifPresent(it -> keysOf(it.transfer()).forEach(other -> answers.put(other, use.id.bytes())));
-      told.add(answers);
-    }
-    return use;
-  }
-
-  private boolean bears(Transfer transfer, Reference key) {
-    return transfer.order().reference().equals(key) || keysOf(transfer).contains(key);
-  }
-
-  private List<Reference> keysOf(Transfer transfer) {
-    List<Claim> claims = transfer.order().claims();
-    return claims.isEmpty()
-        ? List.of(transfer.order().reference())
-        : claims.stream().filter(it -> it.wallet().equals(wallet)).map(Claim::key).toList();
+  private static Use holderOf(Sighting sighting) throws InterruptedException {
+    return Answer.holderAmong(Sighting.candidatesOf(List.of(sighting))).orElseThrow();
   }
 }

@@ -5,6 +5,7 @@ import static tidewater.InvalidProofException.unless;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Stream;
 
 /**
  * A copy of one wallet's book, checked against a head that f+1 validators have signed.
@@ -27,6 +27,7 @@ final class BookCopy {
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
   /** A search that meets so old a copy has it catch up in the background, so that none has to wait. */
   private static final long REFRESH_NANOS = MAX_AGE_NANOS / 2;
+  private static final String FALSE_BEGINNING = "the book does not begin with its first head";
 
   final BookRecords records;
   private final Client client;
@@ -34,7 +35,7 @@ final class BookCopy {
   private final Bytes firstHead;
   private final Path entriesFile;
   private final Path earlierFile;
-  private final Optional<Duration> horizon;
+  private final Horizon horizon;
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   /** Held while it catches up. The fields below change only under this lock and the monitor. */
   private final ReentrantLock reading = new ReentrantLock();
@@ -48,24 +49,26 @@ final class BookCopy {
   /** Grows whenever the book may have lost keys: if the copy was made anew, and in each new epoch. */
   private volatile int generation;
   private volatile boolean hasLostEntries;
+  /** It may lack what is older. */
+  private volatile Instant reachesBackTo = Instant.EPOCH;
   private long failedNanos = System.nanoTime();
   private TidewaterException failure;
 
   /**
    * @param head as a claim names it
-   * @param used for each key that the book has up to that head, the entry that answers
+   * @param used for each key that the book has up to that head, its entries
    */
-  record Search(Bytes head, Map<Reference, BookEntry> used) {}
+  record Search(Bytes head, Map<Reference, List<BookEntry>> used) {}
 
   /** @param stem begins the names of its files */
-  BookCopy(Client client, Address wallet, Path stem, Optional<Duration> horizon) {
+  BookCopy(Client client, Address wallet, Path stem, Horizon horizon) {
     this.client = client;
     this.wallet = wallet;
     this.horizon = horizon;
     this.records = new BookRecords(client.roster, wallet);
     this.firstHead = BookEntry.firstHead(client.genesis().network(), wallet);
     this.entriesFile = Path.of(stem + ".java-entries");
-    this.earlierFile = Path.of(stem + ".java-debits");
+    this.earlierFile = Path.of(stem + ".java-earlier");
   }
 
   Search search(List<Reference> keys) throws InterruptedException {
@@ -73,13 +76,15 @@ final class BookCopy {
     if (System.nanoTime() - askedNanos > REFRESH_NANOS && !isRefreshing.getAndSet(true)) {
       Client.daemon(this::refresh).start();
     }
-    var used = new HashMap<Reference, BookEntry>();
+    var used = new HashMap<Reference, List<BookEntry>>();
     synchronized (this) {
       for (Reference key : keys) {
         UUID packed = BookEntry.keyOf(key);
-        Stream.concat(earlier.wordOf(packed).stream(), entries.wordOf(packed).stream())
-            .reduce(BookEntry::answering)
-            .ifPresent(word -> used.put(key, new BookEntry(packed, word)));
+        var found = new ArrayList<>(earlier.entriesOf(packed));
+        entries.words.wordsOf(packed).forEach(word -> found.add(new BookEntry(packed, word)));
+        if (!found.isEmpty()) {
+          used.put(key, found);
+        }
       }
       return new Search(BookEntry.headInEpoch(entries.head(), signers), used);
     }
@@ -103,7 +108,36 @@ final class BookCopy {
 
   /** It may lack what is older. */
   Instant since() {
-    return oldestNeeded(Instant.MAX);
+    return reachesBackTo;
+  }
+
+  boolean hasBeenRead() {
+    return askedNanos != null;
+  }
+
+  /** Reads all the book for one key, without a lock and without keeping the rest (O8). */
+  List<BookEntry> searchWhole(Reference reference) throws InterruptedException {
+    UUID key = BookEntry.keyOf(reference);
+    var found = new ArrayList<BookEntry>();
+    var pages = new BookPages(client.roster, client.reads.bookStatus(wallet));
+    while (pages.first() > 0) {
+      pages.readBack(0);
+      for (BookEntry entry : pages.takeOldest()) {
+        if (entry.isOpening()) {
+          var debits = new EarlierDebits<>(client, wallet, entry, it -> EarlierKeys.entryOf(it).filter(one -> one.key().equals(key)));
+          found.addAll(debits.read(Optional.empty(), Instant.EPOCH).kept());
+        } else if (entry.key().equals(key)) {
+          found.add(entry);
+        }
+      }
+    }
+    unless(pages.headBefore().equals(firstHead), FALSE_BEGINNING);
+    return EarlierKeys.entriesOf(key, EarlierKeys.with(new KeyIndex(), found));
+  }
+
+  /** Without those of the debits from before the book. */
+  synchronized List<Reference> enteredKeys() {
+    return entries.words.keys().stream().map(BookEntry::referenceOf).toList();
   }
 
   int generation() {
@@ -124,7 +158,7 @@ final class BookCopy {
 
   synchronized Set<UUID> earlierKeys() {
     var keys = new HashSet<UUID>();
-    earlier.accounts().values().forEach(it -> keys.addAll(it.words().keySet()));
+    earlier.accounts().values().forEach(it -> keys.addAll(it.words().keys()));
     return keys;
   }
 
@@ -135,7 +169,7 @@ final class BookCopy {
     return out.finish().sha256();
   }
 
-  private boolean isNewerThan(long nanos) {
+  boolean isNewerThan(long nanos) {
     Long asked = askedNanos;
     return asked != null && asked - nanos > 0;
   }
@@ -183,16 +217,19 @@ final class BookCopy {
       newest = client.epochs().newest();
       status = client.reads.bookStatus(wallet);
     } while (newest != client.epochs().newest());
-    Instant since = oldestNeeded(status.time());
-    Optional<BookPages> continuation = readOn(status, since);
+    Instant since = horizon.since(status.time());
+    boolean reachesFarEnough = askedNanos != null && !reachesBackTo.isAfter(since);
+    Optional<BookPages> continuation = readOn(status, since, reachesFarEnough);
     BookPages pages = continuation.isPresent() ? continuation.get() : readAnew(status, since);
     BookEntries base = continuation.isPresent() ? entries : new BookEntries(pages.first(), pages.headBefore());
     if (continuation.isEmpty()) {
       base.add(pages.packed(), status.head());
     }
     // After an accepted loss, other debits may have the same count and the same last position.
-    boolean isChecked = askedNanos != null && signers == newest && continuation.isPresent() && base.oldest().isPresent();
+    boolean isChecked = reachesFarEnough && signers == newest && continuation.isPresent() && base.oldest().isPresent();
     EarlierKeys keys = isChecked ? earlier : earlier.update(client, wallet, base.opening, since);
+    Instant reached = base.first > 0 || keys.isShort() ? since : Instant.EPOCH;
+    horizon.record(reached);
     if (keys != earlier) {
       keys.save(earlierFile, firstHead);
     }
@@ -203,17 +240,18 @@ final class BookCopy {
       if (continuation.isPresent()) {
         base.add(pages.packed(), status.head());
       }
-      hasLostEntries |= askedNanos != null && continuation.isEmpty() && entries.oldest().isPresent();
+      hasLostEntries |= reachesFarEnough && continuation.isEmpty() && entries.oldest().isPresent();
       generation += continuation.isPresent() && keys == earlier && signers == newest ? 0 : 1;
       entries = base;
       earlier = keys;
+      reachesBackTo = reached;
       signers = newest;
       askedNanos = beganNanos;
     }
   }
 
   /** The entries after those of the copy, if that fits. Opening entries can follow only opening entries. */
-  private Optional<BookPages> readOn(BookStatus status, Instant since) throws InterruptedException {
+  private Optional<BookPages> readOn(BookStatus status, Instant since, boolean reachesFarEnough) throws InterruptedException {
     if (status.count() < entries.count() || status.count() > entries.count() && entries.oldest().isEmpty()) {
       return Optional.empty();
     }
@@ -221,11 +259,11 @@ final class BookCopy {
     while (pages.first() > entries.count()) {
       pages.readBack(entries.count());
     }
-    boolean fits = pages.headBefore().equals(entries.head()) && (askedNanos != null || reachesBackTo(since));
+    boolean fits = pages.headBefore().equals(entries.head()) && (reachesFarEnough || reachesBackTo(since));
     return Optional.of(pages).filter(it -> fits);
   }
 
-  /** Whether a copy from the file lacks nothing that this outbox needs. */
+  /** Whether the entries lack nothing that this outbox needs. */
   private boolean reachesBackTo(Instant since) throws InterruptedException {
     return entries.headBefore.equals(firstHead)
         || entries.opening.isEmpty() && entries.oldest().isPresent() && isBefore(entries.oldest().get(), since);
@@ -239,19 +277,11 @@ final class BookCopy {
         return pages;
       }
     }
-    unless(pages.headBefore().equals(firstHead), "the book does not begin with its first head");
+    unless(pages.headBefore().equals(firstHead), FALSE_BEGINNING);
     return pages;
   }
 
   private boolean isBefore(BookEntry entry, Instant since) throws InterruptedException {
     return since.isAfter(Instant.EPOCH) && records.want(entry.position()).await().receipt().time().isBefore(since);
-  }
-
-  /** Wrong clocks can leave the ledger's time far ahead, and no payment must age by that. */
-  private Instant oldestNeeded(Instant ledgerTime) {
-    Instant own = Micros.instant(Micros.of(Instant.now()));
-    Instant now = own.isBefore(ledgerTime) ? own : ledgerTime;
-    Duration all = Duration.between(Instant.EPOCH, now);
-    return now.minus(horizon.filter(it -> it.compareTo(all) < 0).orElse(all));
   }
 }

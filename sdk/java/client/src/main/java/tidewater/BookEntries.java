@@ -9,11 +9,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * A book's entries from some number on, in a hash map and in a file.
@@ -29,7 +26,7 @@ final class BookEntries {
   final long first;
   final Bytes headBefore;
   final List<BookEntry> opening = new ArrayList<>();
-  private final Map<UUID, Long> words = new HashMap<>();
+  final KeyIndex words = new KeyIndex();
   private BookEntry oldest;
   private long count;
   private Bytes head;
@@ -69,17 +66,13 @@ final class BookEntries {
     return Optional.ofNullable(oldest);
   }
 
-  Optional<Long> wordOf(UUID key) {
-    return Optional.ofNullable(words.get(key));
-  }
-
   void add(List<Bytes> pages, Bytes headAfter) {
     for (Bytes page : pages) {
       for (BookEntry entry : BookEntry.allIn(page)) {
         if (entry.isOpening()) {
           opening.add(entry);
         } else {
-          words.merge(entry.key(), entry.word(), BookEntry::answering);
+          words.put(entry.key(), entry.word());
           oldest = oldest == null ? entry : oldest;
         }
         count++;

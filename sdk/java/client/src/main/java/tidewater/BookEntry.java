@@ -11,12 +11,12 @@ import java.util.UUID;
  * which stands for an account's debits from before the book.
  *
  * @param key as a UUID only because that is the smallest key for a map
- * @param word the position, and two flags. Of two entries for a key, that with the lower word answers
+ * @param word the position, and two flags
  */
 record BookEntry(UUID key, long word) {
   static final int SIZE = 24;
+  static final long UNPAID = 1L << 63;
 
-  private static final long UNPAID = 1L << 63;
   private static final long OPENING = 1L << 62;
 
   BookEntry(Reference key, long position, boolean isPaid) {
@@ -62,9 +62,8 @@ record BookEntry(UUID key, long word) {
     return head;
   }
 
-  /** The key's first paid entry, or else its first. */
-  static long answering(long word, long other) {
-    return Long.compareUnsigned(word, other) <= 0 ? word : other;
+  static Reference referenceOf(UUID key) {
+    return new Reference(new BookEntry(key, 0).bytes().first(Reference.SIZE));
   }
 
   Bytes bytes() {

@@ -45,6 +45,13 @@ final class BookPages {
     return List.copyOf(oldestFirst);
   }
 
+  /** Gives the page that was read last, and keeps no other. */
+  List<BookEntry> takeOldest() {
+    Bytes page = oldestFirst.getFirst();
+    oldestFirst.retainAll(List.of(page));
+    return BookEntry.allIn(page);
+  }
+
   BookEntry oldest() {
     return BookEntry.allIn(oldestFirst.getFirst()).get(0);
   }

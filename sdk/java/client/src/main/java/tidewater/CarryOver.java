@@ -59,12 +59,21 @@ final class CarryOver {
         if (isDue()) {
           list();
           book.copy.search(List.of());
+          book.fences.ifPresent(it -> it.addEarlier(book.copy::enteredKeys));
           int searched = book.copy.generation();
-          boolean isDone = readOldOrders() & noteOwedKeys();
+          boolean isDone = readOldOrders() & noteAll(lacking(List.copyOf(book.told.keys())));
           retryNanos = isDone ? null : Long.valueOf(System.nanoTime() + RETRY_NANOS);
           generation = searched;
         }
       }
+    }
+  }
+
+  /** The end of a hold that came too late enters no book, so the folder and a note keep it (O4). */
+  void keepLateEnd(Reference key, TransferId id) throws IOException, InterruptedException {
+    book.told.add(Map.of(key, id.bytes()));
+    if (!noteAll(List.of(key)) && retryNanos == null) {
+      retryNanos = System.nanoTime() + RETRY_NANOS;
     }
   }
 
@@ -92,20 +101,19 @@ final class CarryOver {
     return damaged.isEmpty();
   }
 
-  /** The book has every applied payment by itself. Beyond a horizon, the old files alone answer. */
+  /** The book has every applied payment by itself. */
   private Optional<Book.Use> answerToCarry(Reference key) throws IOException, InterruptedException {
     OldOrders.Filed filed = book.oldOrders.latest(key).orElse(null);
-    if (filed == null || filed.transfer().id().deadline().isBefore(book.copy.since())) {
+    if (filed == null) {
       return Optional.empty();
     }
     boolean isPayment = !Payers.debitedBy(filed.transfer().order()).isEmpty();
     boolean mayBeRejected = filed.isEarly() || filed.wasTold();
-    return isPayment && !mayBeRejected ? Optional.empty() : book.oldOrders.answerOf(filed).filter(it -> !(isPayment && it.isPaid()));
+    return isPayment && !mayBeRejected ? Optional.empty() : book.oldOrders.answerOf(filed, Optional.empty()).filter(it -> !(isPayment && it.isPaid()));
   }
 
   /** The caller's signers expect only their own orders, so it signs with the key that reads the wallet. */
-  private boolean noteOwedKeys() throws IOException, InterruptedException {
-    List<Reference> owed = lacking(List.copyOf(book.told.keys()));
+  private boolean noteAll(List<Reference> owed) throws IOException, InterruptedException {
     Optional<Wallet> wallet = client.roster.passes.keyOf(book.wallet);
     boolean isNoted = owed.isEmpty() || wallet.isPresent();
     for (int from = 0; isNoted && from < owed.size(); from += NOTES_AT_ONCE) {
@@ -118,7 +126,7 @@ final class CarryOver {
     var group = new PaymentGroup();
     var notes = new ArrayList<Payment>();
     for (Reference key : keys) {
-      Order note = client.note(wallet, key).withMemo(Bytes.fromText(Book.CARRIED + book.told.idOf(key).orElseThrow()));
+      Order note = client.note(wallet, key).withMemo(Bytes.fromText(Sighting.CARRIED + book.told.idOf(key).orElseThrow()));
       notes.add(new Payment(client, note, Map.of(book, List.of(key)), it -> it.signedBy(wallet.signer()), true));
     }
     notes.forEach(group::add);

@@ -3,6 +3,7 @@ package tidewater;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** What is fixed for one epoch, in the bytes that genesis and handovers hash and sign. */
@@ -25,13 +26,19 @@ final class Configuration {
 
   private Configuration() {}
 
+  /** The names of those that version 1 did not have, sorted. */
+  static Set<String> addedParameters(JsonNode document) {
+    var added = new TreeSet<String>();
+    document.path("parameters").fieldNames().forEachRemaining(added::add);
+    PARAMETERS.forEach(parameter -> added.remove(parameter.getKey()));
+    return added;
+  }
+
   /** The version, the parameters and the currencies. */
   static Bytes encodeRules(JsonNode document) {
     var out = new Encoder().uint(Json.unsigned(document.path("version"), 32).longValue(), 4);
     JsonNode parameters = document.path("parameters");
-    var added = new TreeSet<String>();
-    parameters.fieldNames().forEachRemaining(added::add);
-    PARAMETERS.forEach(parameter -> added.remove(parameter.getKey()));
+    Set<String> added = addedParameters(document);
     // Four zero bytes announce the list of those that version 1 did not have.
     if (!added.isEmpty() || Json.number(parameters.path(PARAMETERS.get(0).getKey())) == 0) {
       out.uint(0, 4).uint(added.size(), 4);

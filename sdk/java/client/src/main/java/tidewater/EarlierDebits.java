@@ -22,8 +22,11 @@ record EarlierDebits<T>(Client client, Address wallet, BookEntry opening, Functi
    */
   record Anchor(long count, long position, Instant time) {}
 
-  /** @param continues whether it ends at the anchor that was given, and so has only what came after that */
-  record Reading<T>(List<T> kept, Optional<Anchor> anchor, boolean continues) {}
+  /**
+   * @param continues whether it ends at the anchor that was given, and so has only what came after that
+   * @param since it has left out what is older
+   */
+  record Reading<T>(List<T> kept, Optional<Anchor> anchor, boolean continues, Instant since) {}
 
   /** Leaves out those before {@code since}. */
   Reading<T> read(Optional<Anchor> known, Instant since) throws InterruptedException {
@@ -47,10 +50,10 @@ record EarlierDebits<T>(Client client, Address wallet, BookEntry opening, Functi
         unless(isDebit(record) && receipt.position() < newer, "a record does not belong here");
         var anchor = Optional.of(new Anchor(left, receipt.position(), receipt.time()));
         if (anchor.equals(known)) {
-          return new Reading<>(kept, newest.or(() -> known), true);
+          return new Reading<>(kept, newest.or(() -> known), true, Instant.EPOCH);
         } else if (receipt.time().isBefore(since) && receipt.height() < newerHeight) {
           checkThatAllBeforeAreOld(left, receipt, "&next=" + newer);
-          return new Reading<>(kept, newest, false);
+          return new Reading<>(kept, newest, false, since);
         }
         newest = newest.or(() -> anchor);
         newer = receipt.position();
@@ -59,7 +62,7 @@ record EarlierDebits<T>(Client client, Address wallet, BookEntry opening, Functi
           keep.apply(record).ifPresent(kept::add);
         }
         if (--left == 0) {
-          return new Reading<>(kept, newest, false);
+          return new Reading<>(kept, newest, false, Instant.EPOCH);
         }
       }
       unless(!page.path("records").isEmpty(), "a transfer was left out");

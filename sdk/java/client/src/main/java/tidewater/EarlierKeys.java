@@ -30,15 +30,18 @@ record EarlierKeys(Map<String, Account> accounts) {
   private static final long PLAIN = 1L << 62;
 
   /** @param since debits from before this may be missing */
-  record Account(Optional<Anchor> anchor, Instant since, Map<UUID, Long> words) {}
+  record Account(Optional<Anchor> anchor, Instant since, KeyIndex words) {}
 
-  Optional<Long> wordOf(UUID key) {
-    Long word = null;
-    for (Account account : accounts.values()) {
-      Long other = account.words.get(key);
-      word = other == null ? word : Long.valueOf(word == null ? other : BookEntry.answering(word, other));
-    }
-    return Optional.ofNullable(word).map(it -> it & ~PLAIN);
+  List<BookEntry> entriesOf(UUID key) {
+    return accounts.values().stream().flatMap(it -> entriesOf(key, it.words).stream()).distinct().toList();
+  }
+
+  static List<BookEntry> entriesOf(UUID key, KeyIndex words) {
+    return words.wordsOf(key).stream().map(it -> new BookEntry(key, it & ~PLAIN)).toList();
+  }
+
+  boolean isShort() {
+    return accounts.values().stream().anyMatch(it -> it.since.isAfter(Instant.EPOCH));
   }
 
   /** Reads only what it lacks of these opening entries. Gives itself if that is nothing. */
@@ -48,7 +51,7 @@ record EarlierKeys(Map<String, Account> accounts) {
     for (BookEntry entry : opening) {
       var known = Optional.ofNullable(accounts.get(entry.currency())).filter(it -> !it.since.isAfter(since));
       var reading = new EarlierDebits<>(client, wallet, entry, EarlierKeys::entryOf).read(known.flatMap(Account::anchor), since);
-      Account account = known.filter(it -> reading.continues()).orElse(new Account(Optional.empty(), since, Map.of()));
+      Account account = known.filter(it -> reading.continues()).orElse(new Account(Optional.empty(), reading.since(), new KeyIndex()));
       if (!reading.continues() || !reading.anchor().equals(account.anchor)) {
         account = new Account(reading.anchor(), account.since, with(account.words, reading.kept()));
         isSame = false;
@@ -58,15 +61,16 @@ record EarlierKeys(Map<String, Account> accounts) {
     return isSame ? this : new EarlierKeys(updated);
   }
 
-  private static Optional<BookEntry> entryOf(LogRecord debit) {
+  static Optional<BookEntry> entryOf(LogRecord debit) {
     Receipt receipt = debit.receipt();
     var entry = new BookEntry(debit.transfer().order().reference(), receipt.position(), receipt.isApplied());
     return Optional.of(OldClaims.hasOne(debit.transfer()) ? entry : new BookEntry(entry.key(), entry.word() | PLAIN));
   }
 
-  private static Map<UUID, Long> with(Map<UUID, Long> words, List<BookEntry> entries) {
-    var all = new HashMap<>(words);
-    entries.forEach(it -> all.merge(it.key(), it.word(), BookEntry::answering));
+  static KeyIndex with(KeyIndex words, List<BookEntry> entries) {
+    var all = new KeyIndex();
+    words.entries().forEach(it -> all.put(it.key(), it.word()));
+    entries.forEach(it -> all.put(it.key(), it.word()));
     return all;
   }
 
@@ -89,7 +93,7 @@ record EarlierKeys(Map<String, Account> accounts) {
       Optional<Anchor> anchor = in.optional(it -> new Anchor(it.uint(8), it.uint(8), Micros.instant(it.uint(8))));
       Instant since = Micros.instant(in.uint(8));
       List<BookEntry> entries = BookEntry.allIn(in.bytes(Math.toIntExact(BookEntry.SIZE * in.uint(4))));
-      accounts.put(currency, new Account(anchor, since, with(Map.of(), entries)));
+      accounts.put(currency, new Account(anchor, since, with(new KeyIndex(), entries)));
     }
     return new EarlierKeys(accounts);
   }
@@ -100,8 +104,9 @@ record EarlierKeys(Map<String, Account> accounts) {
         (currency, it) -> {
           out.currency(currency);
           out.optional(it.anchor, (to, anchor) -> to.uint(anchor.count(), 8).uint(anchor.position(), 8).uint(Micros.of(anchor.time()), 8));
-          out.uint(Micros.of(it.since), 8).uint(it.words.size(), 4);
-          it.words.forEach((key, word) -> out.bytes(new BookEntry(key, word).bytes()));
+          List<BookEntry> entries = it.words.entries();
+          out.uint(Micros.of(it.since), 8).uint(entries.size(), 4);
+          entries.forEach(entry -> out.bytes(entry.bytes()));
         });
     Bytes body = out.finish();
     Caches.replace(file, List.of(checksumOf(body, owner), body));

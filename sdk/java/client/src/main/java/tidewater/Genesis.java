@@ -11,6 +11,7 @@ import java.util.stream.StreamSupport;
 /** The one file that a client must trust. Loading it checks every founder's key. */
 public final class Genesis {
   private final Bytes hash;
+  private final boolean isReadByFirstReleases;
   private final Committee committee;
   private final Path source;
 
@@ -20,6 +21,7 @@ public final class Genesis {
 
   private Genesis(JsonNode document, Path source) {
     this.source = source;
+    this.isReadByFirstReleases = Configuration.addedParameters(document).isEmpty();
     var out = new Encoder().text("tidewater genesis").text(Json.text(document.path("name")));
     out.bytes(Configuration.encodeRules(document));
     out.bytes(Json.bytes(document.path("opening_balances"), 32));
@@ -40,6 +42,11 @@ public final class Genesis {
 
   public Bytes network() {
     return hash.first(Order.NETWORK_SIZE);
+  }
+
+  /** Whether programs that know no books can use this network. They can read no added parameter. */
+  public boolean isReadByFirstReleases() {
+    return isReadByFirstReleases;
   }
 
   /** Every founder, in the order of genesis. */

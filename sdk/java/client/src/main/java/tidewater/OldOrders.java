@@ -5,7 +5,6 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,8 +16,6 @@ import java.util.Optional;
 record OldOrders(Client client, Path folder, Address wallet) {
   /** Ends the files of the one release that did not call every rejection final. */
   private static final String FORMAT_MARK = "format-2";
-  /** More than any order's lifetime. A wrong clock has dated one that lies further ahead. */
-  private static final Duration BEYOND_ANY_LIFETIME = Duration.ofMinutes(15);
 
   /**
    * The latest attempt at a reference.
@@ -47,26 +44,34 @@ record OldOrders(Client client, Path folder, Address wallet) {
   /** Empty if there is none, or if the wallet only takes part in it, as a provider does. */
   Optional<Filed> latest(Reference reference) throws IOException {
     String stem = prefix() + reference.bytes() + ".";
+    if (!exists(folder.resolve(stem + 0))) {
+      return Optional.empty();
+    }
     int attempt = 0;
-    while (exists(folder.resolve(stem + (attempt + 1)))) {
+    while (exists(folder.resolve(stem + (attempt + 1))) && !Fences.isOne(folder.resolve(stem + (attempt + 1)))) {
       attempt++;
     }
-    Path path = folder.resolve(stem + attempt);
-    return exists(path)
-        ? Optional.of(read(path, reference, attempt)).filter(it -> Payers.include(wallet, it.transfer))
-        : Optional.empty();
+    return Optional.of(read(folder.resolve(stem + attempt), reference, attempt)).filter(it -> Payers.include(wallet, it.transfer));
   }
 
-  /** The final answer that its release gave, or would have given. */
-  Optional<Book.Use> answerOf(Filed filed) throws InterruptedException {
-    TransferId id = filed.transfer.id();
-    // Once the book is open, the ledger rejects what claims by its deadline. Nothing stops any other.
-    boolean mayBePaid = !OldClaims.hasOne(filed.transfer) && id.deadline().isBefore(client.now().plus(BEYOND_ANY_LIFETIME));
-    boolean isOpen = !filed.wasTold && !mayBePaid && id.deadline().isAfter(client.now());
-    Optional<LogRecord> record = isOpen ? client.reads.loggedSoFar(id) : client.reads.loggedInTheEnd(id);
-    var use = new Book.Use(id, record.filter(it -> !it.receipt().outcome().isAboutAClaim()));
+  /**
+   * The final answer that its release gave, or would have given.
+   *
+   * @param known spares a call, if the book has shown what has become of it
+   */
+  Optional<Book.Use> answerOf(Filed filed, Optional<Book.Use> known) throws InterruptedException {
+    Book.Use use = known.isPresent() ? known.get() : lookUp(filed);
     boolean isFinal = filed.wasTold || use.isPaid() || filed.isEarly && use.record().isPresent();
     return Optional.of(use).filter(it -> isFinal);
+  }
+
+  private Book.Use lookUp(Filed filed) throws InterruptedException {
+    TransferId id = filed.transfer.id();
+    // Once the book is open, the ledger rejects what claims by its deadline. Nothing stops any other.
+    boolean mayBePaid = !OldClaims.hasOne(filed.transfer) && id.deadline().isBefore(client.now().plus(Answer.BEYOND_ANY_LIFETIME));
+    boolean isOpen = !filed.wasTold && !mayBePaid && id.deadline().isAfter(client.now());
+    Optional<LogRecord> record = isOpen ? client.reads.loggedSoFar(id) : client.reads.loggedInTheEnd(id);
+    return new Book.Use(id, record.filter(it -> !it.receipt().outcome().isAboutAClaim()));
   }
 
   private String prefix() {

@@ -26,8 +26,6 @@ import java.util.function.UnaryOperator;
  * a folder, also with the other SDKs and the command line (sdk/README.md).
  */
 public final class Outbox {
-  private static final Bytes CANCELLED = Bytes.fromText("cancelled");
-
   private final Client client;
   private final Path folder;
   private final Optional<Duration> horizon;
@@ -39,6 +37,11 @@ public final class Outbox {
     Receipt await() throws NoReceiptException, IOException, InterruptedException;
   }
 
+  /** A reference that is used up. Its records are fetched together with those of other searches. */
+  public interface LookUp {
+    Answer await() throws IOException, InterruptedException;
+  }
+
   /** A key in the book of one of an order's signers. */
   public record Key(Address wallet, Reference key) {}
 
@@ -47,7 +50,10 @@ public final class Outbox {
     this(client, folder, Optional.empty());
   }
 
-  /** With a new folder, it reads only this last stretch of time. An older reference can then be paid again. */
+  /**
+   * With a new folder, it reads only this last stretch of time. An older reference can then be paid again.
+   * It applies only when the folder first meets a wallet, so no copy ever gets shorter.
+   */
   public Outbox(Client client, Path folder, Duration horizon) {
     this(client, folder, Optional.of(horizon));
     if (horizon.isNegative()) {
@@ -78,11 +84,16 @@ public final class Outbox {
   /**
    * Uses up the reference by a note, so that no order under it can be paid any more.
    *
-   * @return whichever came first: that note, or a payment
+   * @return whichever came first: that note, a rejection or a payment
+   * @throws NoReceiptException.ReferenceInUse if it names a hold, which may yet be settled, or another's transfer
    */
   public Book.Use cancel(Wallet wallet, Reference reference) throws NoReceiptException, IOException, InterruptedException {
-    Order note = client.note(wallet, reference).withMemo(CANCELLED);
-    return payment(note, List.of(), it -> it.signedBy(wallet.signer())).await(new PaymentGroup()).use();
+    Order note = client.note(wallet, reference).withMemo(Answer.CANCELLED_MEMO);
+    Answer answer = payment(note, List.of(), it -> it.signedBy(wallet.signer())).await(new PaymentGroup());
+    if (answer.kind() == Answer.Kind.HELD || answer.kind() == Answer.Kind.CONFLICT) {
+      throw new NoReceiptException.ReferenceInUse(answer.use().id(), "it has used up the reference, and may move money; look it up");
+    }
+    return answer.use();
   }
 
   /** For thousands of payments a second, from a few threads with a group each. */
@@ -112,17 +123,17 @@ public final class Outbox {
   }
 
   /**
-   * The transfer by which the wallet has used up a reference, through any folder. {@link Client#resolve}
-   * its id. For one that an accepted loss has undone, search the {@link #book}.
+   * The transfer by which the wallet has used up a reference, through any folder. It may be a note, a
+   * hold or another wallet's, and one that an accepted loss has undone is left out. So its receipt does not
+   * say whether the reference was paid: {@link #lookUp} does.
    *
    * @param wallet a payer, or the signer of a hold's end
    */
   public Optional<Transfer> find(Address wallet, Reference reference) throws IOException {
     try {
-      Book book = book(wallet);
-      book.catchUp();
-      Optional<Book.Found> found = book.search(reference);
-      Optional<LogRecord> record = found.isPresent() ? found.get().await().record() : Optional.empty();
+      book(wallet).catchUp();
+      Optional<LookUp> found = lookUp(reference, List.of(wallet), Optional.empty());
+      Optional<LogRecord> record = found.isPresent() ? found.get().await().use().record() : Optional.empty();
       // A receipt does not cover the signatures, so a liar may have altered those.
       boolean isSound = record.stream().allMatch(it -> it.transfer().missing().isEmpty());
       return (isSound ? record : client.reads.logged(record.get().transfer().id().bytes())).map(LogRecord::transfer);
@@ -130,6 +141,22 @@ public final class Outbox {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
+  }
+
+  /**
+   * The final answer for a reference of these wallets, or empty if none of them has used it so far. It
+   * searches copies that are up to 10 s old, so first call {@link Book#catchUp} on each.
+   *
+   * @param group one of them, in whose book the others claim their references too
+   */
+  public Optional<LookUp> lookUp(Reference reference, List<Address> wallets, Optional<Address> group)
+      throws IOException, InterruptedException {
+    var used = new ArrayList<Sighting>();
+    for (Address wallet : wallets) {
+      Optional.of(book(wallet).sight(reference).withFolder()).filter(Sighting::isUsed).ifPresent(used::add);
+    }
+    var question = new Answer.Question(reference, List.copyOf(wallets), group, Optional.empty());
+    return Optional.<LookUp>of(() -> Sighting.answer(question, used)).filter(it -> !used.isEmpty());
   }
 
   /** That of any wallet which the client may read. */

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
-import tidewater.Book.Found;
+import tidewater.Answer.Candidate;
+import tidewater.Answer.Kind;
 import tidewater.Book.Use;
 
 /**
@@ -48,16 +49,20 @@ final class Payment {
   private boolean hasStarted;
   private int signatures;
   /** What the last search has found. If that is nothing, an order is under way. */
-  private List<Hit> hits = List.of();
+  private List<Sighting> hits = List.of();
+  /** The hold that the order would end, if that has its reference. */
+  private Optional<LogRecord> holdWithItsKey = Optional.empty();
+  /** By book, what a reading of all of it has found. */
+  private final Map<Book, List<BookEntry>> older = new HashMap<>();
+  /** Whether the copies must have caught up since the call. */
+  private boolean needsFreshCopies;
+  private boolean hasOldCopy;
+  /** The records of the search before they had. */
+  private List<LogRecord> fetched = List.of();
+  private volatile boolean isFenced;
   private CompletableFuture<Result> underWay;
   private Result last;
   private Exception failure;
-
-  /** It has no book if the key is that of the hold which the order would end. */
-  private record Hit(Reference key, Found found, Optional<Book> book) {}
-
-  /** The transfer that has used up one of the keys. */
-  record Answer(Reference key, Use use) {}
 
   /** How one transfer has ended, and when. That says nothing final about the reference. */
   private record Result(Transfer transfer, Receipt receipt, NoReceiptException failure, long nanos) {
@@ -124,20 +129,15 @@ final class Payment {
   /** Ends as {@link Outbox#submit} does. */
   Receipt receipt(PaymentGroup group) throws NoReceiptException, IOException, InterruptedException {
     Answer answer = await(group);
-    Use use = answer.use;
-    if (use.record().isEmpty()) {
-      String why = "it was used up before the members accepted a loss; use a new reference";
-      throw new NoReceiptException.ReferenceInUse(use.id(), why);
-    } else if (answer.key.equals(order.reference()) && Repeats.isRepeat(order, use.record().get().transfer().order())) {
-      return use.record().get().receipt();
+    TransferId id = answer.use().id();
+    if (answer.isRepeat) {
+      return answer.use().record().orElseThrow().receipt();
     }
-    // Another's payment is a "no" too, which must outlast an accepted loss.
-    for (Hit hit : hits) {
-      if (hit.key.equals(answer.key) && hit.book.isPresent()) {
-        hit.book.get().told.add(Map.of(hit.key, use.id().bytes()));
-      }
-    }
-    throw use.isNote() ? new NoReceiptException.Cancelled(use.id()) : new NoReceiptException.ReferenceInUse(use.id());
+    throw switch (answer.kind()) {
+      case UNDONE -> new NoReceiptException.ReferenceInUse(id, "it was used up before the members accepted a loss; use a new reference");
+      case CANCELLED -> new NoReceiptException.Cancelled(id);
+      default -> new NoReceiptException.ReferenceInUse(id);
+    };
   }
 
   /** Every exception means "not paid so far". */
@@ -145,19 +145,22 @@ final class Payment {
     lock.lockInterruptibly();
     try {
       awaitEntry(group);
-      return hits.isEmpty() ? new Answer(order.reference(), new Use(last.record().orElseThrow())) : patiently(this::answer);
+      if (!hits.isEmpty()) {
+        return patiently(this::answer);
+      }
+      var only = new Candidate(keys.keySet().iterator().next().wallet, new Use(holdWithItsKey.or(() -> last.record()).orElseThrow()), false);
+      return Answer.to(questionAbout(order.reference()), List.of(only)).orElseThrow();
     } finally {
       lock.unlock();
     }
   }
 
-  /** Returns once a key is used up, or the hold that the order would end is gone. */
+  /** Returns once a key is used up. */
   void awaitEntry(PaymentGroup group) throws NoReceiptException, IOException, InterruptedException {
     start();
     while (underWay != null) {
       last = resultOf(underWay);
-      // A note's entry is unpaid, so it is told as a rejection is.
-      if (last.is(Outcome.APPLIED) && !(order.action() instanceof Action.Note)) {
+      if (isOwnReceiptFinal()) {
         return;
       }
       advance();
@@ -172,10 +175,14 @@ final class Payment {
     } else if (failure instanceof RuntimeException it) {
       throw it;
     }
-    boolean isGone = order.action() instanceof Action.Ending && last != null && (last.is(Outcome.NO_HOLD) || last.is(Outcome.HOLD_EXPIRED));
-    if (hits.isEmpty() && !isGone) {
+    if (hits.isEmpty() && holdWithItsKey.isEmpty() && !isOwnReceiptFinal()) {
       throw notPaidSoFar();
     }
+  }
+
+  /** A note's entry is unpaid, so it is told as a rejection is: from a copy that has it. */
+  private boolean isOwnReceiptFinal() {
+    return last != null && last.is(Outcome.APPLIED) && !(order.action() instanceof Action.Note);
   }
 
   private void advance() throws InterruptedException {
@@ -186,13 +193,19 @@ final class Payment {
           // Nothing has been searched, and an older program may have paid it.
           throw new NoReceiptException.Unknown(order.signedBy().id(), "an outbox needs protocol version 7; the members must raise it");
         }
-        hits = patiently(this::endedHold);
+        holdWithItsKey = patiently(this::holdWithItsKey);
       } else if (last.failure instanceof NoReceiptException.Unknown doubt) {
         throw doubt;
       }
-      List<Claim> claims = hits.isEmpty() ? patiently(this::search) : List.of();
+      if (holdWithItsKey.isPresent()) {
+        return;
+      }
+      List<Claim> claims = patiently(this::search);
       if (hits.isEmpty() && (last == null || isWorthAnotherSignature())) {
         send(claims);
+      } else if (hits.isEmpty() && (last.is(Outcome.NO_HOLD) || last.is(Outcome.HOLD_EXPIRED))) {
+        keys.keySet().iterator().next().carryOver.keepLateEnd(order.reference(), last.transfer.id());
+        patiently(this::search);
       }
     } catch (NoReceiptException | IOException | RuntimeException error) {
       failure = error;
@@ -203,29 +216,29 @@ final class Payment {
   }
 
   /** A hold owns its reference. Every desk would give that one, and get the first desk's receipt. */
-  private List<Hit> endedHold() throws InterruptedException {
-    if (order.action() instanceof Action.Ending it) {
-      var hold = client.reads.logged(it.hold().bytes());
-      LogRecord placed = hold.orElseThrow(() -> new UnavailableException("no validator shows the hold " + it.hold()));
-      if (placed.transfer().order().reference().equals(order.reference())) {
-        return List.of(new Hit(order.reference(), () -> new Use(placed), Optional.empty()));
-      }
+  private Optional<LogRecord> holdWithItsKey() throws InterruptedException {
+    if (!(order.action() instanceof Action.Ending it)) {
+      return Optional.empty();
     }
-    return List.of();
+    var hold = client.reads.logged(it.hold().bytes());
+    LogRecord placed = hold.orElseThrow(() -> new UnavailableException("no validator shows the hold " + it.hold()));
+    return hold.filter(same -> placed.transfer().order().reference().equals(order.reference()));
   }
 
   /** Sets the {@link #hits}, and gives the claims that may be signed if there are none. */
   private List<Claim> search() throws IOException, InterruptedException {
-    var found = new ArrayList<Hit>();
+    var found = new ArrayList<Sighting>();
     var claims = new ArrayList<Claim>();
+    List<LogRecord> inHand = last == null ? fetched : last.record().stream().toList();
     for (var each : keys.entrySet()) {
       Book book = each.getKey();
       BookCopy.Search search = search(book, each.getValue());
       for (Reference key : each.getValue()) {
         claims.add(new Claim(book.wallet, search.head(), key));
-        var entry = Optional.ofNullable(search.used().get(key));
-        if (entry.isPresent() || !isCarrying) {
-          book.found(key, entry, Optional.ofNullable(last).flatMap(Result::record)).ifPresent(it -> found.add(new Hit(key, it, Optional.of(book))));
+        List<BookEntry> beyond = key.equals(order.reference()) ? older.getOrDefault(book, List.of()) : List.of();
+        var sighting = new Sighting(client, book, key, search.used().getOrDefault(key, beyond), inHand);
+        if ((isCarrying ? sighting : sighting.withFolder()).isUsed()) {
+          found.add(sighting);
         }
       }
     }
@@ -236,16 +249,28 @@ final class Payment {
   private BookCopy.Search search(Book book, List<Reference> wanted) throws IOException, InterruptedException {
     if (last != null) {
       book.copy.catchUp(last.nanos);
+    } else if (needsFreshCopies) {
+      book.copy.catchUp(calledNanos);
     } else if (!isCarrying) {
       book.carryOver.run();
     }
+    boolean isOld = last == null && !book.copy.isNewerThan(calledNanos);
     BookCopy.Search search = book.copy.search(wanted);
-    // A plain payment may have followed a rejection, so only "paid" can be told from a copy that is seconds old.
-    if (search.used().values().stream().allMatch(BookEntry::isPaid) && book.told.idOf(order.reference()).isEmpty()) {
-      return search;
+    // Only "applied" may be told from a copy that is seconds old, and without a payment it cannot be that.
+    boolean isNo = search.used().values().stream().anyMatch(it -> it.stream().noneMatch(BookEntry::isPaid));
+    if (isOld && (isNo || book.told.idOf(order.reference()).isPresent())) {
+      book.copy.catchUp(calledNanos);
+      search = book.copy.search(wanted);
+    } else {
+      hasOldCopy |= isOld;
     }
-    book.copy.catchUp(calledNanos);
-    return book.copy.search(wanted);
+    // A cancellation says that nothing was paid, so it needs the whole book (O8).
+    boolean mayLack = book.copy.since().isAfter(Instant.EPOCH) && !search.used().containsKey(order.reference());
+    if (mayLack && Answer.isCancellation(order) && wanted.contains(order.reference()) && !older.containsKey(book)) {
+      older.put(book, book.copy.searchWhole(order.reference()));
+      return book.copy.search(wanted);
+    }
+    return search;
   }
 
   private boolean isWorthAnotherSignature() {
@@ -260,12 +285,34 @@ final class Payment {
       deadline = cutOff.get().minusNanos(ThreadLocalRandom.current().nextLong(MOST_JITTER_NANOS));
     }
     Transfer unsigned = order.withDeadline(OldClaims.notClaiming(deadline)).withClaims(claims).signedBy();
+    fence(List.of(this));
     signatures++;
     Transfer signed = sign.apply(unsigned);
     if (!signed.id().equals(unsigned.id())) {
       throw new IllegalArgumentException("a signer returned another order than it was given");
     }
     underWay = client.send(signed, isBulk).handle((receipt, error) -> Result.of(signed, receipt, error));
+  }
+
+  /** One sync serves them all. A book that has not been read must first record its horizon. */
+  static void fence(List<Payment> payments) {
+    var references = new HashMap<Fences, List<Reference>>();
+    List<Payment> open = payments.stream().filter(Payment::needsFences).toList();
+    for (Payment it : open) {
+      for (Book book : it.booksOf(it.order.reference())) {
+        references.computeIfAbsent(book.fences.orElseThrow(), none -> new ArrayList<>()).add(it.order.reference());
+      }
+    }
+    references.forEach(Fences::add);
+    open.forEach(it -> it.isFenced = true);
+  }
+
+  private boolean needsFences() {
+    return !isFenced && !isCarrying && keys.keySet().stream().allMatch(it -> it.fences.isPresent() && it.copy.hasBeenRead());
+  }
+
+  private List<Book> booksOf(Reference key) {
+    return keys.keySet().stream().filter(it -> keys.get(it).contains(key)).toList();
   }
 
   private Result resultOf(CompletableFuture<Result> ending) throws InterruptedException {
@@ -288,21 +335,39 @@ final class Payment {
     }
   }
 
-  /** The reference before any other key, and a payment before a rejection. */
   private Answer answer() throws IOException, InterruptedException {
-    var answers = new ArrayList<Answer>();
     try {
-      for (Hit hit : hits) {
-        answers.add(new Answer(hit.key, hit.found.await()));
+      if (hits.isEmpty()) {
+        throw new UnavailableException("the log no longer has the transfer that used it");
       }
+      // The reference counts before any other key.
+      Reference key = hits.stream().anyMatch(it -> it.key.equals(order.reference())) ? order.reference() : hits.get(0).key;
+      List<Sighting> sightings = hits.stream().filter(it -> it.key.equals(key)).toList();
+      List<Candidate> candidates = Sighting.candidatesOf(sightings);
+      Answer answer = Answer.to(questionAbout(key), candidates).orElseThrow();
+      // Only "applied" cannot have changed since a copy was read.
+      if (answer.kind() != Kind.APPLIED && hasOldCopy && last == null && !needsFreshCopies) {
+        needsFreshCopies = true;
+        fetched = candidates.stream().flatMap(it -> it.use().record().stream()).toList();
+        search();
+        return answer();
+      }
+      Sighting.keep(answer, candidates, sightings);
+      return answer;
     } catch (UnavailableException error) {
-      List<Hit> before = hits;
+      older.clear();
+      fetched = List.of();
       search();
-      hits = hits.isEmpty() ? before : hits;
       throw error;
     }
-    Comparator<Answer> byKey = Comparator.comparing(it -> !it.key.equals(order.reference()));
-    return answers.stream().min(byKey.thenComparing(it -> !it.use.isPaid())).orElseThrow();
+  }
+
+  /** A wallet in which the order claims its reference, and that is no payer, is the group wallet. */
+  private Answer.Question questionAbout(Reference key) {
+    List<Address> wallets = booksOf(key).stream().map(it -> it.wallet).toList();
+    List<Address> payers = Payers.of(order, client::actsFor);
+    Optional<Address> group = wallets.stream().filter(it -> key.equals(order.reference()) && !payers.contains(it)).findFirst();
+    return new Answer.Question(key, wallets, group, Optional.of(order));
   }
 
   private NoReceiptException notPaidSoFar() {

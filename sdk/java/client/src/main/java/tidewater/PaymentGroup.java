@@ -14,6 +14,7 @@ final class PaymentGroup {
 
   /** It gives up at an unknown outcome, or each of the rest would wait out a dead network in its turn. */
   void start() throws InterruptedException {
+    Payment.fence(payments);
     for (Payment payment : payments) {
       if (!payment.start()) {
         return;

@@ -1,13 +1,10 @@
 package tidewater;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -24,7 +21,7 @@ import java.util.regex.Pattern;
  * rejection, and an older release kept some only in its files. All SDKs share the file (sdk/README.md).
  */
 final class ToldAnswers {
-  private static final Pattern LINE = Pattern.compile("([0-9a-f]{32}) ([0-9a-f]{64}) [0-9a-f]{8}");
+  private static final Pattern KEY_AND_ID = Pattern.compile("([0-9a-f]{32}) ([0-9a-f]{64})");
   private static final int LINE_BYTES = 107;
 
   private final Path file;
@@ -50,21 +47,15 @@ final class ToldAnswers {
   void add(Map<Reference, Bytes> answers) throws IOException {
     Map<Reference, Bytes> known = ids();
     var text = new StringBuilder();
-    // A line begins by ending any torn one before it.
-    answers.forEach((key, id) -> text.append(known.containsKey(key) ? "" : "\n" + lineOf(key.bytes() + " " + id)));
+    answers.forEach((key, id) -> text.append(known.containsKey(key) ? "" : Durable.checkedLine(key.bytes() + " " + id)));
     if (text.isEmpty()) {
       return;
     }
     boolean isNew = !areFoldersSynced || Files.notExists(file);
-    Files.createDirectories(file.getParent());
-    try (var out = FileChannel.open(file, CREATE, APPEND)) {
-      for (var bytes = ByteBuffer.wrap(text.toString().getBytes(ISO_8859_1)); bytes.hasRemaining(); ) {
-        out.write(bytes);
-      }
-      out.force(true);
-    }
+    Durable.append(file, text.toString());
     if (isNew) {
-      syncFolders();
+      Durable.syncFolders(file.getParent());
+      areFoldersSynced = true;
     }
     answers.forEach(ids::putIfAbsent);
   }
@@ -85,8 +76,8 @@ final class ToldAnswers {
       channel.position(size < readBytes ? 0 : Math.max(readBytes - LINE_BYTES, 0));
       var lines = new BufferedReader(Channels.newReader(channel, ISO_8859_1));
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        var parts = LINE.matcher(line);
-        if (parts.matches() && line.equals(lineOf(parts.group(1) + " " + parts.group(2)))) {
+        var parts = KEY_AND_ID.matcher(Durable.checkedText(line).orElse(""));
+        if (parts.matches()) {
           ids.putIfAbsent(new Reference(Bytes.fromHex(parts.group(1))), Bytes.fromHex(parts.group(2)));
         }
       }
@@ -94,19 +85,5 @@ final class ToldAnswers {
     } catch (NoSuchFileException noneYet) {
       readBytes = 0;
     }
-  }
-
-  /** Every folder on the way may be new. */
-  private void syncFolders() throws IOException {
-    for (Path each = file.getParent(); each != null && Files.isWritable(each); each = each.getParent()) {
-      try (var folder = FileChannel.open(each, READ)) {
-        folder.force(true);
-      }
-    }
-    areFoldersSynced = true;
-  }
-
-  private static String lineOf(String keyAndId) {
-    return keyAndId + " " + Bytes.fromText(keyAndId).sha256().first(4);
   }
 }

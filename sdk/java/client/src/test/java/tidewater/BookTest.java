@@ -157,7 +157,7 @@ class BookTest extends NetworkTest {
     useAWalletWithoutABook();
     payPlainly("EARLIER");
     pay(outbox("one"), "OPENS", 1);
-    Path file = folder.resolve("one/books/" + network.genesis.network() + "-" + alice.address() + ".java-debits");
+    Path file = folder.resolve("one/books/" + network.genesis.network() + "-" + alice.address() + ".java-earlier");
     Bytes owner = BookEntry.firstHead(network.genesis.network(), alice.address());
     EarlierKeys keys = EarlierKeys.load(file, owner);
     keys.accounts().get("USD").words().put(BookEntry.keyOf(Reference.of("UNREAD")), 0L);
@@ -297,10 +297,11 @@ class BookTest extends NetworkTest {
 
   @Test
   void aNoteCannotMakeAKeyLookPaidByAnotherPayment() throws Exception {
-    Bytes memo = Bytes.fromText(Book.CARRIED + pay(outbox("one"), "PAID", 1).id());
+    Bytes memo = Bytes.fromText(Sighting.CARRIED + pay(outbox("one"), "PAID", 1).id());
     Order note = client.note(alice, Reference.of("UNPAID")).withMemo(memo);
-    outbox("one").submit(note, it -> it.signedBy(alice.signer()));
-    assertThrows(NoReceiptException.Cancelled.class, () -> outbox("two").submit(invoice(client, "UNPAID", 1), NEVER));
+    assertThrows(NoReceiptException.ReferenceInUse.class, () -> outbox("one").submit(note, it -> it.signedBy(alice.signer())));
+    assertThrows(NoReceiptException.ReferenceInUse.class, () -> outbox("two").submit(invoice(client, "UNPAID", 1), NEVER));
+    assertThrows(NoReceiptException.ReferenceInUse.class, () -> outbox("two").cancel(alice, Reference.of("UNPAID")));
   }
 
   @Test
@@ -316,7 +317,7 @@ class BookTest extends NetworkTest {
     }
     TransferId first = started.get(0).await().id();
     assertEquals(first, assertThrows(NoReceiptException.ReferenceInUse.class, started.get(1)::await).id());
-    assertEquals(first, outbox.cancel(carol, Reference.of("HERS")).id());
+    assertEquals(first, assertThrows(NoReceiptException.ReferenceInUse.class, () -> outbox.cancel(carol, Reference.of("HERS"))).id());
     assertEquals(Optional.empty(), outbox.find(alice.address(), Reference.of("B")));
   }
 }

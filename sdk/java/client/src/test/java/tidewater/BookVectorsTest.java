@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,14 +98,17 @@ class BookVectorsTest {
   @Test
   void theIndexAndItsFileAgreeWithAPlainList(@TempDir Path folder) {
     var random = new Random(2);
-    var first = new HashMap<Reference, BookEntry>();
+    var kept = new HashMap<Reference, List<Long>>();
     var entries = new BookEntries(0, new Bytes(new byte[Claim.HEAD_SIZE]));
     for (long position = 0; position < 100_000; ) {
       var page = new Encoder();
       for (int left = 1 + random.nextInt(3000); left > 0; left--) {
-        Reference key = Reference.of("K" + random.nextInt(40_000));
+        Reference key = Reference.of("K" + random.nextInt(position % 9 == 0 ? 100 : 40_000));
         var entry = new BookEntry(key, position++, random.nextBoolean());
-        first.merge(key, entry, (earlier, later) -> earlier.isPaid() || !later.isPaid() ? earlier : later);
+        List<Long> words = kept.computeIfAbsent(key, it -> new ArrayList<>());
+        if (words.isEmpty() || entry.isPaid() && words.stream().filter(it -> it >= 0).count() < 8) {
+          words.add(entry.word());
+        }
         page.bytes(entry.bytes());
       }
       entries.save(folder.resolve("book"), entries.count(), List.of(page.finish()));
@@ -116,8 +118,8 @@ class BookVectorsTest {
     assertEquals(entries.head(), loaded.head());
     for (int number = 0; number < 41_000; number++) {
       Reference key = Reference.of("K" + number);
-      Optional<Long> expected = Optional.ofNullable(first.get(key)).map(BookEntry::word);
-      assertEquals(List.of(expected, expected), List.of(entries.wordOf(BookEntry.keyOf(key)), loaded.wordOf(BookEntry.keyOf(key))));
+      List<Long> expected = kept.getOrDefault(key, List.of());
+      assertEquals(List.of(expected, expected), List.of(entries.words.wordsOf(BookEntry.keyOf(key)), loaded.words.wordsOf(BookEntry.keyOf(key))));
     }
   }
 }

@@ -62,7 +62,8 @@ public abstract class Scenario {
     var threads = Executors.newFixedThreadPool(5, Client::daemon);
     Client client = network.client();
     var tests = new ArrayList<DynamicTest>();
-    var scenarios = items(Json.MAPPER.readTree(Localnet.ROOT.resolve("sdk/once.json").toFile()).get("scenarios"));
+    JsonNode cases = Json.MAPPER.readTree(Localnet.ROOT.resolve("sdk/once.json").toFile());
+    var scenarios = Stream.concat(items(cases.get("scenarios")), items(cases.path("more_scenarios")));
     for (JsonNode each : scenarios.sorted(Comparator.comparing(it -> !texts(it.get("needs")).contains("age"))).toList()) {
       if (abilities.containsAll(texts(each.get("needs")))) {
         Scenario scenario = program.get();

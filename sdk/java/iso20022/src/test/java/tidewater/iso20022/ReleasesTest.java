@@ -73,7 +73,7 @@ class ReleasesTest extends GatewayFixture {
   /** A step that the release's folder does not need makes no file. The gateway is then killed before its report. */
   private void killAsEachFileAppears() throws Exception {
     String stem = "gateway/books/" + client.genesis().network() + "-" + alice.address();
-    for (String ending : List.of(".java-debits", ".told", ".carried", ".gateway")) {
+    for (String ending : List.of(".java-earlier", ".told", ".carried", ".gateway")) {
       Process gateway = launch(Speechless.class, WILLING + "gateway", "out.xml", "old.xml");
       var log = gateway.errorReader();
       while (Files.notExists(folder.resolve(stem + ending)) && !log.ready() && gateway.isAlive()) {
