@@ -11,15 +11,14 @@ from dataclasses import replace
 from unittest import mock
 
 import pytest
-from conftest import ROOT
 from test_one_liar import pay_bob, server, truth
+from test_vectors import GENESIS
 from test_window import TRANSFER
 
 from tidewater import (
     Client,
     Endpoint,
     Epochs,
-    Genesis,
     Outbox,
     ResidentSigner,
     Wallet,
@@ -28,6 +27,7 @@ from tidewater import (
     signers,
 )
 from tidewater._book_entries import head_after
+from tidewater._pace import Race
 from tidewater._roster import Roster
 
 WORKER = """
@@ -86,9 +86,23 @@ def test_calls_behind_a_hung_signer_do_not_each_wait_it_out(tmp_path, monkeypatc
     assert len((tmp_path / "starts").read_text()) < 8, "each call has had its turn"
 
 
+def test_records_that_are_padded_keep_no_other_validator_out():
+    roster = Roster(Epochs(GENESIS), [], False, [], None)
+    liar = roster.line()[0]
+
+    def walk(connection, race):
+        for _ in range(300 * (connection is liar)):
+            with race.verifying():
+                time.sleep(0.1)
+        return connection
+
+    # As if each record kept the processor busy.
+    with mock.patch("time.thread_time", time.monotonic):
+        assert Race(roster).run(walk) is not liar
+
+
 def test_a_validator_that_was_silent_in_one_read_is_last_in_the_next():
-    genesis = Genesis(json.loads((ROOT / "docs/vectors.json").read_text())["genesis"])
-    roster, is_over = Roster(Epochs(genesis), [], False, [], None), threading.Event()
+    roster, is_over = Roster(Epochs(GENESIS), [], False, [], None), threading.Event()
     silent = roster.line()[0]
     next(roster.canvass(lambda it: it is silent and is_over.wait()))
     is_over.set()

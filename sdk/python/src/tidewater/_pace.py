@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from functools import partial
 from typing import TypeVar
 
+from . import _bls
 from ._roster import Roster, start_for_read
 from .endpoint import Connection
 from .errors import TidewaterError, Unavailable
@@ -16,6 +17,8 @@ from .errors import TidewaterError, Unavailable
 T = TypeVar("T")
 
 _RACE_PATIENCE_S = 2
+# Beside its signatures, no more of a record's time counts as verifying: a liar can pad it.
+_MOST_PER_RECORD_S = 0.002
 # Once at most f validators are left, they may all be liars. The read then ends if they have
 # brought no record for this long.
 _LAST_CHANCE_S = 4
@@ -75,9 +78,10 @@ class Race:
         """Around the work for each record. It also stops those who have lost."""
         if self._is_over.is_set():
             raise _Lost
-        began = time.thread_time()
+        began, spent_s = time.thread_time(), _bls.spent_s.get()
         yield
-        self._busy_s += time.thread_time() - began
+        most_s = _bls.spent_s.get() - spent_s + _MOST_PER_RECORD_S
+        self._busy_s += min(time.thread_time() - began, most_s)
         self._verified_at = time.monotonic()
 
 

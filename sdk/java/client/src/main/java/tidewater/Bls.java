@@ -20,6 +20,8 @@ import org.bouncycastle.math.ec.ECPoint;
 final class Bls {
   static final String SIGNATURE_SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
   static final String POSSESSION_SUITE = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+  /** The time that this thread has spent in {@link #verify}. */
+  static final ThreadLocal<Long> SPENT_NS = ThreadLocal.withInitial(() -> 0L);
 
   private static final ECCurve CURVE = BLS12_381G1.createCurve();
   private static final int COORDINATE_BYTES = 48;
@@ -37,6 +39,7 @@ final class Bls {
 
   /** Whether {@code signature} is the sum of these keys' signatures on {@code message}. */
   static boolean verify(List<BLS12_381G2Point> keys, Bytes message, Bytes signature, String suite) {
+    long began = System.nanoTime();
     ECPoint point;
     try {
       point = CURVE.validatePoint(coordinate(signature, 0), coordinate(signature, 1));
@@ -51,7 +54,9 @@ final class Bls {
     ECPoint hashed = HashToEllipticCurve.getInstance(profile, suite).hashToCurve(message.array);
     ECPoint[] left = {point, hashed.negate()};
     BLS12_381G2Point[] right = {BLS12_381G2.getGenerator(), joint};
-    return BLS12_381Pairing.multiPair(left, right).equals(Fp12Element.ONE);
+    boolean isSigned = BLS12_381Pairing.multiPair(left, right).equals(Fp12Element.ONE);
+    SPENT_NS.set(SPENT_NS.get() + System.nanoTime() - began);
+    return isSigned;
   }
 
   /** The sum of signatures that have been verified. */

@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Race {
   private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(2);
-  /** No more of a record's time counts as verifying, since a liar can make one slow to read. */
-  private static final long MOST_PER_RECORD_NS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** Beside its signatures, no more of a record's time counts as verifying: a liar can pad it. */
+  private static final long MOST_PER_RECORD_NS = TimeUnit.MILLISECONDS.toNanos(2);
   /**
    * Once at most f validators are left, they may all be liars. So many waits without a record then
    * end the read.
@@ -90,8 +90,9 @@ final class Race {
       throw new CancellationException();
     }
     long began = System.nanoTime();
+    long spentNs = Bls.SPENT_NS.get();
     T result = work.ask(connection);
-    busyNs.addAndGet(Math.min(System.nanoTime() - began, MOST_PER_RECORD_NS));
+    busyNs.addAndGet(Math.min(System.nanoTime() - began, Bls.SPENT_NS.get() - spentNs + MOST_PER_RECORD_NS));
     idleWaits.set(0);
     return result;
   }

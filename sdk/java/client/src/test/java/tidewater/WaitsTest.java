@@ -60,6 +60,25 @@ class WaitsTest {
   }
 
   @Test
+  void recordsThatArePaddedKeepNoOtherValidatorOut() throws Exception {
+    Roster roster = roster();
+    Connection liar = roster.line().get(0);
+    Roster.Question<Void> paddedRecord =
+        connection -> {
+          Thread.sleep(100);
+          return null;
+        };
+    Race.Question<Boolean> walk =
+        (connection, race) -> {
+          for (int records = 0; connection == liar && records < 300; records++) {
+            race.verifying(connection, paddedRecord);
+          }
+          return connection == liar;
+        };
+    assertFalse(new Race(roster).run(walk));
+  }
+
+  @Test
   void aNameIsReachedAtItsLastAddressIfTheOthersAreSilent() throws Exception {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(
