@@ -58,16 +58,20 @@ def final_answer(
 
     def line_of(use: Use) -> int:
         if not (record := use.record):
-            return 3
+            return 4
         if record.receipt.applied and is_repeat(use):
             return 1
         claims = use.is_carried or record.transfer.order.claims or has_claim(record.transfer)
         if record.paid and claims and is_callers(use):
             return 2
-        return 4 if _is_veto(record) else 3
+        if record.paid and is_callers(use) and _credit_of(record) in rejected_credits:
+            return 3
+        return 5 if _is_veto(record) else 4
 
     if not uses:
         return None
+    rejected = (it for it in uses if it.record and not it.record.receipt.applied and is_callers(it))
+    rejected_credits = {_credit_of(it.record) for it in rejected if it.record} - {None}
     use = uses[0] if len(uses) == 1 else min(uses, key=line_of)
     if not (record := use.record):
         return Answer(Kind.UNDONE, use, is_repeat=False, is_kept=True)
@@ -86,6 +90,13 @@ def final_answer(
 def is_cancellation(order: Order) -> bool:
     is_refusal = order.memo == CANCELLED_MEMO or order.memo[:5] == b"RJCT "
     return isinstance(order.action, Note) and is_refusal
+
+
+def _credit_of(record: Record) -> tuple[str, str, int] | None:
+    """What a payment's last leg gives to whom."""
+    if not isinstance(action := record.transfer.order.action, Pay):
+        return None
+    return action.legs[-1].payee, action.legs[-1].currency, action.legs[-1].amount
 
 
 def _looked_up(record: Record) -> Kind:

@@ -61,7 +61,9 @@ class Horizon:
             raise
         except OSError:
             return 0
-        return min(map(int, checked_texts(data, rb"[0-9]{1,20}")), default=0)
+        texts, lines = checked_texts(data, rb"[0-9]{1,20}"), list(filter(None, data.split(b"\n")))
+        # A damaged line may have been the least.
+        return min(map(int, texts), default=0) if len(texts) == len(lines) else 0
 
     def _has_trace(self) -> bool:
         for folder in self._folder, self._path.parent:

@@ -151,7 +151,7 @@ class Roster:
             # Or each read of a task would wait for the same silent ones. The preferred one may only
             # be busy with this client's transfers, so it stays until it fails.
             for answer, (connection, asked_at) in asking.items():
-                is_silent = not answer.done() and time.monotonic() - asked_at >= _PATIENCE_S
+                is_silent = not answer.done() and time.monotonic() - asked_at > _PATIENCE_S / 2
                 if is_silent and connection is not self.preferred:
                     self.demote(connection)
         self.check_denials(denials)

@@ -143,14 +143,19 @@ class Connection:
     @contextmanager
     def _open(self, path: str, body: Json, timeout_s: float) -> Iterator[urllib3.BaseHTTPResponse]:
         try:
-            with self._request(path, body, timeout_s) as response:
+            response, is_members_own = self._request(path, body, timeout_s)
+            with response:
                 if response.status != 200:
-                    raise _failure(_read_json(response))
+                    raise _failure(_read_json(response), is_members_own)
                 yield response
         except (urllib3.exceptions.HTTPError, OSError, RecursionError) as error:
             raise CallFailed(f"{self.endpoint.url}: {error}") from error
 
-    def _request(self, path: str, body: Json, timeout_s: float) -> urllib3.BaseHTTPResponse:
+    def _request(
+        self, path: str, body: Json, timeout_s: float
+    ) -> tuple[urllib3.BaseHTTPResponse, bool]:
+        """The response, and whether it is from the member's own URL."""
+
         def at(
             url: str, token: str | None = None, shown: str | None = None
         ) -> urllib3.BaseHTTPResponse:
@@ -169,7 +174,7 @@ class Connection:
         detour, until = self._detour
         if time.monotonic() < until and not self._has_moved:
             with suppress(*_NO_CONNECTION):
-                return at(detour)
+                return at(detour), False
         try:
             response = at(self.endpoint.url or "", self.endpoint.token, self._pass_for(path))
         except (*_NO_CONNECTION, urllib3.exceptions.LocationValueError):
@@ -177,17 +182,18 @@ class Connection:
                 with suppress(*_NO_CONNECTION):
                     response = at(url)
                     self._detour = (url, time.monotonic() + _DETOUR_S)
-                    return response
+                    return response, False
             raise
         self._has_moved = True
-        return response
+        return response, True
 
 
-def _failure(problem: Json) -> CallFailed:
+def _failure(problem: Json, is_members_own: bool) -> CallFailed:
     """It keeps only a short text and a number, which are safe to handle on any thread."""
     message, wait_ms = problem["message"], problem.get("retry_after_ms")
     why = message[:_MAX_MESSAGE_CHARACTERS] if isinstance(message, str) else "a malformed error"
-    if problem.get("reason") == "forbidden":
+    # A former URL is shown no pass, so an honest validator there denies a good one (K4).
+    if problem.get("reason") == "forbidden" and is_members_own:
         return Denied(why)
     return CallFailed(why, wait_ms / 1000 if type(wait_ms) is int else None)
 

@@ -3,7 +3,6 @@ package tidewater;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -40,6 +39,9 @@ public final class Answer {
 
   /** @param order empty for a look-up */
   record Question(Reference key, Collection<Address> wallets, Optional<Address> group, Optional<Order> order) {}
+
+  /** What a payment's last leg gives to whom. */
+  private record Credit(Address payee, Amount amount) {}
 
   private final Kind kind;
   private final Book.Use use;
@@ -81,13 +83,28 @@ public final class Answer {
 
   private static Optional<Candidate> choose(
       List<Candidate> candidates, Predicate<Candidate> repeats, Predicate<Candidate> isCallers, Optional<Address> group) {
+    if (candidates.size() < 2) {
+      return candidates.stream().findFirst();
+    }
     Predicate<Candidate> isPaid = it -> it.use.isPaid() && claims(it) && isCallers.test(it);
-    Comparator<Candidate> byLine =
-        Comparator.<Candidate, Boolean>comparing(it -> !(isApplied(it.use) && repeats.test(it)))
-            .thenComparing(it -> !(isPaid.test(it) && group.equals(Optional.of(it.wallet))))
-            .thenComparing(it -> !isPaid.test(it))
-            .thenComparing(it -> isVeto(it.use));
-    return candidates.stream().reduce((first, later) -> byLine.compare(later, first) < 0 ? later : first);
+    var rejected = candidates.stream().filter(it -> !isApplied(it.use) && isCallers.test(it));
+    List<Credit> askedFor = rejected.flatMap(it -> creditOf(it.use).stream()).toList();
+    Predicate<Candidate> paysWhatWasRejected =
+        it -> it.use.isPaid() && isCallers.test(it) && creditOf(it.use).filter(askedFor::contains).isPresent();
+    List<Predicate<Candidate>> lines =
+        List.of(
+            it -> isApplied(it.use) && repeats.test(it),
+            isPaid.and(it -> group.equals(Optional.of(it.wallet))),
+            isPaid,
+            paysWhatWasRejected,
+            it -> !isVeto(it.use),
+            it -> true);
+    return lines.stream().map(line -> candidates.stream().filter(line).findFirst()).flatMap(Optional::stream).findFirst();
+  }
+
+  private static Optional<Credit> creditOf(Book.Use use) {
+    var legs = use.record().map(it -> it.transfer().order().action()).filter(it -> it instanceof Action.Pay).map(Action::legs);
+    return legs.map(it -> it.get(it.size() - 1)).map(it -> new Credit(it.to(), it.amount()));
   }
 
   private static Answer judge(Candidate chosen, Question question) {

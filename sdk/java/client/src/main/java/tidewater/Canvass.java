@@ -120,7 +120,7 @@ final class Canvass<T> implements AutoCloseable {
     over.countDown();
     askedAtNs.forEach(
         (connection, atNs) -> {
-          if (System.nanoTime() - atNs >= PATIENCE_NS) {
+          if (System.nanoTime() - atNs > PATIENCE_NS / 2) {
             passOver.accept(connection);
           }
         });

@@ -99,7 +99,8 @@ final class Connection {
     }
   }
 
-  private record Reply(int status, byte[] body) {}
+  /** @param isMembersOwn false if it is from a former URL */
+  private record Reply(int status, byte[] body, boolean isMembersOwn) {}
 
   /** The URL is null if the member has published one that cannot be used. */
   Connection(Endpoint endpoint) {
@@ -189,7 +190,7 @@ final class Connection {
       Optional.ofNullable(passFor.apply(path)).ifPresent(it -> request.setHeader("tidewater-pass", it));
       Reply reply = send(request, wait);
       hasMoved = true;
-      return reply;
+      return new Reply(reply.status, reply.body, true);
     } catch (Unreachable published) {
       for (String url : hasMoved ? List.<String>of() : formerUrls) {
         try {
@@ -263,8 +264,9 @@ final class Connection {
       Duration retryAfter = ms.isNumber() ? Duration.ofMillis(Json.number(ms)) : null;
       String why = shortened(answer.path("message").asText());
       var failure = new UnavailableException(endpoint + ": " + why, retryAfter);
+      // A former URL is shown no pass, so an honest validator there denies a good one (K4).
       failure.isDenial =
-          answer.path("reason").asText().equals("forbidden") && canDeny.getAsBoolean();
+          answer.path("reason").asText().equals("forbidden") && reply.isMembersOwn && canDeny.getAsBoolean();
       throw failure;
     }
     return answer;
@@ -279,7 +281,7 @@ final class Connection {
       request.cancel();
       throw new IOException("the answer is too long");
     }
-    return new Reply(response.getCode(), body);
+    return new Reply(response.getCode(), body, false);
   }
 
   private static String shortened(String message) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * From when on a folder's copies of a book are complete (sdk/once.md, O5 and O6).
@@ -73,8 +74,10 @@ final class Horizon {
   /** Empty if there is no file. */
   private Optional<Long> read() {
     try {
-      var texts = Files.readString(file, ISO_8859_1).lines().flatMap(it -> Durable.checkedText(it).stream());
-      return Optional.of(texts.filter(it -> it.matches("[0-9]{1,18}")).mapToLong(Long::parseLong).min().orElse(0));
+      var lines = Stream.of(Files.readString(file, ISO_8859_1).split("\n")).filter(it -> !it.isEmpty());
+      // A damaged line may have been the least.
+      var texts = lines.map(line -> Durable.checkedText(line).filter(it -> it.matches("[0-9]{1,18}")).orElse("0"));
+      return Optional.of(texts.mapToLong(Long::parseLong).min().orElse(0));
     } catch (NoSuchFileException noneYet) {
       return Optional.empty();
     } catch (IOException unreadable) {
