@@ -81,7 +81,8 @@ final class Sighting {
   static void keep(Answer answer, List<Candidate> candidates, List<Sighting> sightings) throws IOException {
     for (Sighting it : sightings) {
       if (candidates.stream().anyMatch(one -> one.wallet().equals(it.book.wallet) && one.use().id().equals(answer.use().id()))) {
-        it.keep(answer.use(), answer.isKept);
+        // Even the caller's own note, by which a gateway marks a key for good.
+        it.keep(answer.use(), answer.isKept || answer.use().isNote());
       }
     }
   }
