@@ -205,10 +205,15 @@ impl Connection {
         Ok(network.epochs())
     }
 
+    /// The text of `--authority`.
+    pub fn authority(&self) -> anyhow::Result<Option<String>> {
+        self.authority.as_deref().map(files::read).transpose()
+    }
+
     fn config(&self) -> anyhow::Result<ClientConfig> {
         Ok(ClientConfig {
             seeds: self.seed.iter().chain(&self.url).cloned().collect(),
-            authority: self.authority.as_deref().map(files::read).transpose()?,
+            authority: self.authority()?,
             ..ClientConfig::default()
         })
     }

@@ -52,7 +52,10 @@ impl Payer {
 
     pub(crate) async fn balances(&self, survey: &Survey) -> Result<Balances, ReadError> {
         let findings = survey.read().await?;
-        Ok(self.describe(&findings, accounts_in(&findings)))
+        let mut accounts = accounts_in(&findings);
+        // The feed does not watch a group wallet that is none of the others.
+        accounts.retain(|it, _| self.wallets.contains_key(&it.0));
+        Ok(self.describe(&findings, accounts))
     }
 
     fn describe(&self, findings: &Findings, accounts: BTreeMap<Account, (u64, u64)>) -> Balances {
@@ -121,10 +124,12 @@ impl LowBalances {
                 let low = self.low_among(accounts_in(&findings));
                 let names = Some(Vec::from_iter(low.keys().copied()));
                 if names != told {
-                    self.webhook.post(&payer.describe(&findings, low)).await?;
+                    // A call that fails may have been taken all the same.
+                    told = None;
+                    self.webhook.tell(&payer.describe(&findings, low)).await?;
                     told = names;
                 }
-                Ok::<_, crate::webhook::Failure>(())
+                Ok::<_, crate::outgoing::Failure>(())
             };
             let failure = telling.await.err();
             failure

@@ -3,9 +3,6 @@
 //! A call is answered only once the log has a note of it. A restored feed reads that part of the log again,
 //! meets the note of a call that it lacks, and [halts](crate::halts). The note names no wallet.
 
-use std::collections::HashSet;
-use std::time::Duration;
-
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use sqlx::{query, query_as};
@@ -19,8 +16,6 @@ use crate::{FeedError, Payer, Status, Store, Watchlist};
 const PREFIX: &str = "watch ";
 /// How a call's id begins. No key does.
 const ID_PREFIX: &[u8; 16] = b"a call to watch.";
-/// How long a start waits for the wallets of its options to be watched.
-const START_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a call that watches wallets has no answer.
 #[derive(Debug, thiserror::Error)]
@@ -30,11 +25,16 @@ pub enum CallError {
     Database(#[from] sqlx::Error),
     #[error(
         "the connector has no key, so the ledger could not remember this call after a restore; give \
-        it a --key or --group-key that has an account, or list the wallets in --watch FILE"
+        it a --key or --group-key that has an account"
     )]
     NoKey,
     #[error(
-        "the ledger has not taken the note of this call, which needs a key with an account: {0}"
+        "{0} is new in --watch, and the connector has no key, so nothing would show that a restore has \
+        taken that line away; give it a --group-key that has an account, or begin a --database in a new place"
+    )]
+    NoKeyForLine(WalletId),
+    #[error(
+        "the ledger has not taken the note that adds a wallet, which needs a valid key with an account: {0}"
     )]
     Refused(String),
     #[error("the ledger has no note of this call yet: {0}; repeat the call")]
@@ -45,6 +45,8 @@ pub enum CallError {
     Forbidden(WalletId, ReadError),
     #[error("cannot tell whether the connector may read the log: {0}; repeat the call")]
     Unchecked(ReadError),
+    #[error("cannot tell whether a wallet of --key has moved before it was watched: {0}")]
+    Unsurveyed(ReadError),
 }
 
 #[derive(Clone, Copy)]
@@ -87,6 +89,12 @@ impl Identity {
     }
 }
 
+pub(crate) fn new_call_id() -> WalletId {
+    let mut id = WalletId(rand::random());
+    id.0[..ID_PREFIX.len()].copy_from_slice(ID_PREFIX);
+    id
+}
+
 pub(crate) fn is_call_id(wallet: &WalletId) -> bool {
     wallet.0.starts_with(ID_PREFIX)
 }
@@ -98,44 +106,6 @@ fn is_like_a_call(record: &LogRecord) -> bool {
 }
 
 impl Watchlist {
-    /// Watches those of them that are not watched yet, before the feed goes any further.
-    pub async fn always_watch(&self, wallets: Vec<WalletId>, payer: &Payer) {
-        *self.standing.lock().await = wallets;
-        // Another copy's feed may be running. If this fails, this copy's feed tries again.
-        _ = tokio::time::timeout(START_TIMEOUT, self.watch_standing(payer)).await;
-    }
-
-    /// To add one to a feed that has run before is like a call, since a restore may take its option away.
-    /// The note comes first, so that no kill leaves a wallet without one.
-    pub(crate) async fn watch_standing(&self, payer: &Payer) -> Result<(), CallError> {
-        let mut standing = self.standing.lock().await;
-        let new = self.new_among(&standing).await?;
-        if !new.is_empty() {
-            // The next start may get an answer, and the feed then names the cure.
-            if let Err(denial @ CallError::Forbidden(..)) =
-                self.check_readable(&new, &payer.client).await
-            {
-                return Err(denial);
-            }
-            let mut since = None;
-            if self.store.identity().await?.secret_since != Timestamp::NEVER {
-                since = match self.note_call(Vec::new(), None, payer).await {
-                    Err(CallError::NoKey | CallError::Refused(_)) => None,
-                    since => Some(since?),
-                };
-            }
-            self.store.watch(&new, false, |_, it| since.unwrap_or(it).min(it)).await?;
-            drop(self.cursor().await?);
-        }
-        *standing = Vec::new();
-        Ok(())
-    }
-
-    async fn new_among(&self, wallets: &[WalletId]) -> sqlx::Result<HashSet<WalletId>> {
-        let (_, known) = self.cursor().await?;
-        Ok(wallets.iter().copied().filter(|it| !known.has(it)).collect())
-    }
-
     /// As [`Self::watch`], and then makes the note. Without a key, it only takes watched wallets back.
     pub(crate) async fn watch_with_note(
         &self,
@@ -143,16 +113,19 @@ impl Watchlist {
         from: Option<Position>,
         payer: &Payer,
     ) -> Result<Position, CallError> {
-        let new = self.new_among(&wallets).await?;
+        let (_, known) = self.cursor().await?;
+        let new = Vec::from_iter(wallets.iter().copied().filter(|it| !known.has(it)));
+        drop(known);
         if payer.keepers().is_empty() && new.is_empty() {
             return Ok(self.watch(&wallets, from).await?);
         }
         self.check_readable(&new, &payer.client).await?;
-        self.note_call(wallets, from, payer).await
+        self.note_call(new_call_id(), wallets, from, payer).await
     }
 
-    async fn note_call(
+    pub(crate) async fn note_call(
         &self,
+        id: WalletId,
         mut wallets: Vec<WalletId>,
         from: Option<Position>,
         payer: &Payer,
@@ -161,8 +134,6 @@ impl Watchlist {
         if signers.is_empty() {
             return Err(error);
         }
-        let mut id = WalletId(rand::random());
-        id.0[..ID_PREFIX.len()].copy_from_slice(ID_PREFIX);
         wallets.push(id);
         let call = Call { id, since: self.watch(&wallets, from).await? };
         let identity = self.store.identity().await?;
@@ -210,9 +181,14 @@ impl Store {
         Ok(Identity { name, secret, secret_since })
     }
 
+    /// Whether a feed has begun to follow the log into it.
+    pub(crate) async fn has_run(&self) -> sqlx::Result<bool> {
+        Ok(self.identity().await?.secret_since != Timestamp::NEVER)
+    }
+
     /// It takes the ledger's time, since a restored machine's clock may have gone back too.
     pub(crate) async fn date_secret(&self, client: &Client) -> Result<(), FeedError> {
-        if self.identity().await?.secret_since == Timestamp::NEVER {
+        if !self.has_run().await? {
             let now = client.confirmed_now().await?.0.cast_signed();
             let update = query("UPDATE feed SET secret_since = $1 WHERE secret_since IS NULL");
             self.write(update.bind(now)).await?;

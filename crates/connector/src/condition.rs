@@ -112,6 +112,10 @@ impl Condition {
         troubles.webhook.is_some() || troubles.low_balances
     }
 
+    pub fn feed_failure(&self) -> Option<String> {
+        self.troubles().feed.clone().map(|it| it.1)
+    }
+
     pub fn webhook_failure(&self) -> Option<String> {
         self.troubles().webhook.clone()
     }

@@ -1,17 +1,18 @@
 //! What a database's URL may ask for, and which database it names.
 
 use reqwest::Url;
+use sqlx::ConnectOptions;
 use sqlx::postgres::{PgConnectOptions, PgSslMode};
 use sqlx::sqlite::SqliteConnectOptions;
 use tidewater_protocol::Digest;
 
 use crate::StoreError;
+use crate::outgoing::is_loopback;
 
 const AUTHORITY: &[&str] = &["sslrootcert", "ssl-root-cert", "ssl-ca"];
+const MODE: &[&str] = &["sslmode", "ssl-mode"];
 /// The driver obeys these too.
 const OBEYED: &[&str] = &[
-    "sslmode",
-    "ssl-mode",
     "sslcert",
     "ssl-cert",
     "sslkey",
@@ -64,7 +65,7 @@ pub(crate) fn name_sqlite(url: &str) -> Result<Digest, StoreError> {
 pub(crate) fn check_postgres(text: &str) -> Result<(Digest, String), StoreError> {
     let mut url = Url::parse(text).map_err(|error| StoreError::Url(error.to_string()))?;
     let is_known = |key: &str| {
-        [AUTHORITY, OBEYED, HARMLESS].concat().contains(&key) || key.starts_with("options[")
+        [AUTHORITY, MODE, OBEYED, HARMLESS].concat().contains(&key) || key.starts_with("options[")
     };
     let session = |it: &(String, String)| it.0 == "target_session_attrs";
     if url.query_pairs().into_owned().any(|it| session(&it) && !WRITABLE.contains(&&*it.1)) {
@@ -84,6 +85,15 @@ pub(crate) fn check_postgres(text: &str) -> Result<(Digest, String), StoreError>
     // The driver takes a mode that it cannot read for none.
     std::env::var("PGSSLMODE").ok().map(|it| it.parse::<PgSslMode>()).transpose()?;
     let options: PgConnectOptions = text.parse()?;
+    let has_mode = url.query_pairs().any(|it| MODE.contains(&&*it.0))
+        || std::env::var_os("PGSSLMODE").is_some();
+    if !has_mode && needs_mode(&options) {
+        return Err(StoreError::Url(
+            "any server that answers at this address would get the password and the movements; add \
+            sslmode=verify-full, or sslmode=disable if the way to it is private"
+                .into(),
+        ));
+    }
     let has_authority = url.query_pairs().any(|it| AUTHORITY.contains(&&*it.0))
         || std::env::var_os("PGSSLROOTCERT").is_some();
     // The weaker modes ignore the authority, or the host's name.
@@ -112,4 +122,43 @@ pub(crate) fn check_postgres(text: &str) -> Result<(Digest, String), StoreError>
         options.get_options(),
     );
     Ok((Digest::sha256(serde_json::json!(place).to_string().as_bytes()), url.into()))
+}
+
+/// Whether the driver's default, which trusts any server and does without TLS, would give something away.
+/// On loopback, any user of the machine can listen while PostgreSQL is down, and ask for the password.
+fn needs_mode(options: &PgConnectOptions) -> bool {
+    // Only its URL shows the rest, and it panics if the user or the host does not fit into one.
+    let url = options.clone().username("user").host("host").to_url_lossy();
+    let address = url.query_pairs().find(|it| it.0 == "hostaddr").map(|it| it.1);
+    let host = address.as_deref().unwrap_or(options.get_host());
+    let is_socket = address.is_none() && (options.get_socket().is_some() || host.starts_with('/'));
+    let is_local = host == "localhost" || is_loopback(host);
+    !is_socket && (!is_local || url.password().is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_password_or_another_host_needs_a_mode() {
+        for (rest, is_taken) in [
+            ("bank@db.example/bank", false),
+            ("bank@127.0.0.1/bank?hostaddr=192.0.2.1", false),
+            ("bank@127.0.0.1/bank?host=db.example", false),
+            ("bank:s3cret@127.0.0.1/bank", false),
+            ("bank:s3cret@[::1]/bank", false),
+            ("bank@localhost/bank?password=s3cret", false),
+            ("bank:s3cret@db.example/bank?sslmode=disable", true),
+            ("bank:s3cret@db.example/bank?sslmode=verify-full&sslrootcert=ca.crt", true),
+            ("bank:s3cret@localhost/bank?host=/run/postgresql", true),
+            ("bank@127.0.0.1/bank", true),
+            ("bank@[::1]/bank", true),
+        ] {
+            let fault =
+                check_postgres(&format!("postgres://{rest}")).err().map(|it| it.to_string());
+            assert_eq!(fault.is_none(), is_taken, "{rest}: {fault:?}");
+            assert!(fault.iter().all(|it| it.contains("sslmode") && !it.contains("s3cret")));
+        }
+    }
 }

@@ -28,8 +28,8 @@ struct OpenHolds {
     holds: HashMap<TransferId, (WalletId, Timestamp)>,
     /// The last entry that has been read.
     after: i64,
-    /// When the feed was last rewound.
-    rewound: i64,
+    /// How often the feed had gone back by then.
+    returns: i64,
 }
 
 pub(crate) async fn release(payer: &Arc<Payer>, store: &Store) -> Infallible {
@@ -51,8 +51,8 @@ impl OpenHolds {
     async fn read_on(&mut self, payer: &Payer, store: &Store) -> sqlx::Result<()> {
         let cursor = store.cursor().await?;
         let end = cursor.next_position.0.cast_signed() * NUMBERS_PER_POSITION;
-        if cursor.rewound != self.rewound || end < self.after {
-            *self = Self { rewound: cursor.rewound, ..Self::default() };
+        if cursor.returns != self.returns || end < self.after {
+            *self = Self { returns: cursor.returns, ..Self::default() };
         }
         loop {
             let select = query_as(

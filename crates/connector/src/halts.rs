@@ -20,11 +20,13 @@ pub enum Halt {
         calls. Then take every reader back to that answer's `after`"
     )]
     LostCall(Position),
-    /// An earlier release did not note when it began to watch these wallets.
+    /// A wallet of the connector's own has moved before it was watched, or an earlier release did not note
+    /// when it began to watch one.
     #[error(
-        "b1e7e849 may have written this database. If the members accepted a loss while it ran, some \
-        wallets may lack their first movements: /v1/watched/unproven lists them. Watch those again with a \
-        `from`. If there was no such loss, post `{{\"wallets\": [], \"acknowledge\": 0}}` to /v1/watched"
+        "the feed may lack the first movements of the wallets that /v1/watched/unproven lists. Either one \
+        has moved before it was added to --key, or b1e7e849 has watched it, and may have run through an \
+        accepted loss. Watch those again with a `from`, and take every reader back to that answer's \
+        `after`. If you need none of those movements, post `{{\"wallets\": [], \"acknowledge\": 0}}` to /v1/watched"
     )]
     Unproven,
 }

@@ -26,6 +26,7 @@ mod lag;
 mod memory;
 mod movement;
 mod other_books;
+mod outgoing;
 mod payee;
 mod payer;
 mod payment;
@@ -37,6 +38,7 @@ mod schema;
 mod sidecar;
 mod source;
 mod stamps;
+mod standing;
 mod store;
 mod told;
 mod watched;
@@ -63,6 +65,7 @@ pub use corridor::{Directory, Exchange};
 pub use database::{Store, StoreError};
 pub use group::{Group, GroupError};
 pub use halts::Halt;
+pub use outgoing::Http;
 pub use payee::Payee;
 pub use payer::{Failure, Instruction, Payer, PayerOptions};
 pub use payment::{Payment, Status};
@@ -127,7 +130,7 @@ impl Connector {
         };
         let (payer, webhook) = (&self.payer, self.webhook.as_ref());
         let chores = [
-            webhook.map(|it| it.deliver(store, condition, filed).boxed()),
+            webhook.map(|it| it.deliver(&self.watchlist, condition, filed).boxed()),
             self.low_balances.as_ref().map(|it| it.watch(payer, condition).boxed()),
             self.releases_holds.then(|| expired_holds::release(payer, store).boxed()),
             payer.exchange.clone().map(|it| it.reread().boxed()),

@@ -241,10 +241,21 @@ fn notices_of(
     all.filter(|it| legs.iter().all(|leg| leg.from != it.0)).collect()
 }
 
-/// The wallet whose money this leg passes on: its payer, or whoever has sent to that in an earlier leg.
+/// The payer of the first leg, who has proposed the order. A settlement's first legs only end its hold.
+pub(crate) fn first_payer(legs: &[Leg]) -> Option<WalletId> {
+    legs.iter().map(|it| it.from).find(|&it| it != WalletId::HELD)
+}
+
+/// The first payer, if earlier legs lead from that to this leg's payer, and else this leg's payer. No order
+/// of the legs can name a third wallet, which may only have sold something to one of those.
 pub(crate) fn sender_of(legs: &[Leg], index: usize) -> WalletId {
-    let earlier = legs[..index].iter().rev().filter(|it| it.from != WalletId::HELD);
-    earlier.fold(legs[index].from, |sender, it| if it.to == sender { it.from } else { sender })
+    let mut reached = Vec::from_iter(first_payer(legs));
+    for leg in &legs[..index] {
+        if reached.contains(&leg.from) {
+            reached.push(leg.to);
+        }
+    }
+    if reached.contains(&legs[index].from) { reached[0] } else { legs[index].from }
 }
 
 /// The customer for whom this leg is meant. All of a hold's legs count, whatever is settled of them.
@@ -254,4 +265,27 @@ fn customer_of(order: &Transfer, leg: u8, to: WalletId) -> Option<String> {
     let legs = action.terms().map_or_else(|| order.legs().collect(), |it| it.legs.clone());
     let to = if to == WalletId::HELD { legs.get(usize::from(leg))?.to } else { to };
     (payee_of(&legs, &memo)? == to).then_some(customer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_order_of_legs_names_a_sender_that_is_neither_the_first_payer_nor_the_legs_own() {
+        let wallets = [0, 1, 2, 3].map(|it| tidewater_testkit::wallet_key(it).id());
+        let leg = |it: usize| Leg {
+            from: wallets[it % 4],
+            to: wallets[it / 4 % 4],
+            currency: Currency::USD,
+            amount: 1,
+        };
+        for number in 0..1 << 16 {
+            let legs = [0, 4, 8, 12].map(|shift| leg(number >> shift));
+            assert!([legs[0].from, legs[3].from].contains(&sender_of(&legs, 3)), "{legs:?}");
+        }
+        let chain = [leg(4), leg(1 + 8), leg(2 + 12)];
+        assert_eq!(sender_of(&chain, 2), wallets[0]);
+        assert_eq!(sender_of(&[chain[0], chain[2]], 1), wallets[2]);
+    }
 }

@@ -43,6 +43,8 @@ pub(crate) struct Cursor {
     pub bookmark: Option<Bookmark>,
     /// When it was last rewound.
     pub rewound: i64,
+    /// How often it has gone back, for any reason.
+    pub returns: i64,
     /// The lowest position at which it is known to have stood.
     pub earliest: Position,
     /// Whether it is filing a stretch again that may have [gaps].
@@ -69,7 +71,7 @@ impl Store {
     /// It fails on the tables of an older release.
     pub(crate) async fn cursor(&self) -> sqlx::Result<Cursor> {
         let select = query(
-            "SELECT position, block, next_position, earliest, last_watched, rewound, doubted_until, differs_at \
+            "SELECT position, block, next_position, earliest, last_watched, rewound, doubted_until, differs_at, returns \
             FROM feed LEFT JOIN bookmarks ON true GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
         );
         let row = select.fetch_one(&self.readers).in_time().await?;
@@ -81,6 +83,7 @@ impl Store {
             earliest: position(3)?,
             last_watched: row.try_get(4)?,
             rewound: row.try_get(5)?,
+            returns: row.try_get(8)?,
             is_doubted: row.try_get::<i64, _>(6)? > 0,
             differs_at: row.try_get::<Option<i64>, _>(7)?.map(|it| Position(it.cast_unsigned())),
         })

@@ -42,6 +42,7 @@ pub(crate) async fn go_back(change: &mut AnyConnection, position: i64) -> sqlx::
         query("UPDATE feed SET earliest = $1 WHERE earliest > $1").bind(position),
         query("UPDATE feed SET last_delivered = $1 WHERE last_delivered > $1").bind(number),
         query("UPDATE feed SET pruned = $1 WHERE pruned > $1").bind(number),
+        query("UPDATE feed SET returns = returns + 1"),
         query("UPDATE webhooks SET rewinds = rewinds + 1"),
         query("UPDATE webhooks SET last_delivered = $1 WHERE last_delivered > $1").bind(number),
     ] {

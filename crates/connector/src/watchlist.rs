@@ -4,12 +4,14 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use tidewater_protocol::{Position, WalletId};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::Store;
 use crate::sidecar::Sidecar;
+use crate::standing::Standing;
 use crate::store::Cursor;
 use crate::watched::Watch;
 
@@ -22,8 +24,9 @@ pub struct Watchlist {
     pub(crate) sidecar: Sidecar,
     /// Where the feed begins, or once did.
     pub(crate) first: Position,
-    /// Those that are to be watched without a call, until that has been seen to.
-    pub(crate) standing: Mutex<Vec<WalletId>>,
+    pub(crate) standing: Mutex<Standing>,
+    /// Whether those have yet to be watched and checked.
+    pub(crate) is_taking_up: AtomicBool,
     /// Those that the feed goes on without, where it may not read the log.
     pub(crate) unwatched: Vec<WalletId>,
     known: Mutex<Known>,
@@ -52,6 +55,10 @@ impl Known {
         self.wanted.contains_key(wallet)
     }
 
+    pub fn since(&self, wallet: &WalletId) -> Option<Position> {
+        self.wanted.get(wallet).copied()
+    }
+
     pub fn includes(&self, wallet: &WalletId, position: Position) -> bool {
         self.wanted.get(wallet).is_some_and(|&since| since <= position)
     }
@@ -78,6 +85,7 @@ impl Watchlist {
             first,
             unwatched,
             standing: Mutex::default(),
+            is_taking_up: false.into(),
             known: Mutex::default(),
         };
         list.remember(&mut *list.known.lock().await, watches.into_iter(), None).await?;

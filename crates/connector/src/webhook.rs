@@ -2,12 +2,10 @@
 //! Webhooks specification says.
 
 use std::convert::Infallible;
-use std::error::Error;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
-use reqwest::redirect::Policy;
 use reqwest::{Response, StatusCode, Url};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -18,15 +16,14 @@ use tokio::sync::Notify;
 use crate::condition::Condition;
 use crate::deliveries::Delivered;
 use crate::movement::Page;
+use crate::outgoing::{Failure, PATIENCE, causes, read};
 use crate::store::Filter;
-use crate::{RETRY_DELAY, Store};
+use crate::{Http, RETRY_DELAY, Watchlist};
 
 /// The most movements in one call.
 const MOVEMENTS_AT_ONCE: usize = 1000;
 /// The most bytes that they take. Many servers take no body of over 1 MiB.
 const BYTES_AT_ONCE: usize = 1_000_000;
-/// How long the receiver may take, which is also the longest pause after a failure.
-const PATIENCE: Duration = Duration::from_secs(30);
 /// The shortest secret that the specification allows.
 const MIN_SECRET_BYTES: usize = 24;
 
@@ -39,24 +36,21 @@ pub enum WebhookError {
     /// Its secret is too short, or not base64.
     #[error("the webhook's secret must be at least 24 bytes in base64: `openssl rand -base64 32`")]
     Secret,
-    /// TLS cannot be set up.
-    #[error(transparent)]
-    Http(#[from] reqwest::Error),
 }
 
 /// A URL that takes the connector's signed calls.
 pub struct Webhook {
-    http: reqwest::Client,
+    http: Http,
     url: Url,
     key: Hmac<Sha256>,
 }
 
 impl Webhook {
     /// `secret` is base64, with or without the prefix `whsec_`.
-    pub fn new(url: &str, secret: &str) -> Result<Self, WebhookError> {
+    pub fn new(http: Http, url: &str, secret: &str) -> Result<Self, WebhookError> {
         let url = Url::parse(url).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
         let key = key_of(secret).ok_or(WebhookError::Secret)?;
-        Ok(Self { http: http()?, url: url.ok_or(WebhookError::Url)?, key })
+        Ok(Self { http, url: url.ok_or(WebhookError::Url)?, key })
     }
 
     /// What the database calls it. A URL may hold secrets, and a new password is no new receiver.
@@ -68,13 +62,13 @@ impl Webhook {
 
     pub(crate) async fn deliver(
         &self,
-        store: &Store,
+        watchlist: &Watchlist,
         condition: &Condition,
         filed: &Notify,
     ) -> Infallible {
         let mut delivery = Delivery {
             webhook: self,
-            store,
+            watchlist,
             condition,
             limit: MOVEMENTS_AT_ONCE,
             posted: 0,
@@ -114,15 +108,19 @@ impl Webhook {
         message: &impl Serialize,
         max_bytes: usize,
     ) -> Result<Vec<u8>, Failure> {
-        read(self.post(message).await?, max_bytes).await
+        read(self.tell(message).await?, max_bytes).await
     }
 
-    pub(crate) async fn post(&self, message: &impl Serialize) -> Result<Response, Failure> {
-        let body = serde_json::to_string(message)?;
-        let (id, time) = (Digest::sha256(body.as_bytes()), UNIX_EPOCH.elapsed()?.as_secs());
+    /// Each such message is an event of its own, even if an earlier one had the same words.
+    pub(crate) async fn tell(&self, message: &impl Serialize) -> Result<Response, Failure> {
+        self.post(Digest(rand::random()), serde_json::to_string(message)?).await
+    }
+
+    /// A receiver may drop a call whose `id` it has seen.
+    async fn post(&self, id: Digest, body: String) -> Result<Response, Failure> {
+        let time = UNIX_EPOCH.elapsed()?.as_secs();
         let code = self.key.clone().chain_update(format!("{id}.{time}.{body}")).finalize();
-        let request = (self.http.post(self.url.clone()))
-            .header("content-type", "application/json")
+        let request = (self.http.post_json(self.url.clone()))
             .header("webhook-id", id.to_string())
             .header("webhook-timestamp", time)
             .header(
@@ -147,31 +145,6 @@ pub(crate) fn key_of(secret: &str) -> Option<Hmac<Sha256>> {
     Hmac::new_from_slice(&secret.filter(|it| it.len() >= MIN_SECRET_BYTES)?).ok()
 }
 
-/// It follows no redirect, which could lead anywhere.
-pub(crate) fn http() -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder().timeout(PATIENCE).redirect(Policy::none()).build()
-}
-
-pub(crate) async fn read(mut response: Response, max_bytes: usize) -> Result<Vec<u8>, Failure> {
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await.map_err(causes)? {
-        body.extend(chunk);
-        if body.len() > max_bytes {
-            return Err(format!("the answer has over {max_bytes} bytes").into());
-        }
-    }
-    Ok(body)
-}
-
-/// A URL may hold secrets.
-pub(crate) fn causes(error: reqwest::Error) -> String {
-    let error = error.without_url();
-    let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
-    Vec::from_iter(causes.map(ToString::to_string)).join(": ")
-}
-
-pub(crate) type Failure = Box<dyn Error + Send + Sync>;
-
 #[derive(Debug, thiserror::Error)]
 #[error("{why}")]
 struct NotTaken {
@@ -181,7 +154,7 @@ struct NotTaken {
 
 struct Delivery<'a> {
     webhook: &'a Webhook,
-    store: &'a Store,
+    watchlist: &'a Watchlist,
     condition: &'a Condition,
     /// The most movements in the next page.
     limit: usize,
@@ -195,19 +168,24 @@ impl Delivery<'_> {
     /// Says whether there was a page.
     async fn post_next(&mut self) -> Result<bool, Failure> {
         self.condition.check_movements().await?;
-        let delivered = self.store.delivered(self.webhook.name()).await?;
+        let Watchlist { store, sidecar, .. } = self.watchlist;
+        let delivered = store.delivered(self.webhook.name()).await?;
         let filter = Filter { after: delivered.last, ..Filter::default() };
-        let entries = self.store.entries(filter, self.limit).await?;
-        self.store.check_kept(delivered.last).await??;
+        let entries = store.entries(filter, self.limit).await?;
+        store.check_kept(delivered.last).await??;
         let taken = self.begun.filter(|it| it.0 == delivered).map_or(0, |it| it.1);
         let (page, taken) = cut_page(entries, delivered.last, taken, self.limit);
         if page.count() == 0 {
             return Ok(false);
         }
         self.posted = page.count();
-        self.webhook.post(&page).await?;
+        // A repeat has the same id on every copy. A page that comes again since the feed has gone back has another.
+        let rewound = sidecar.trail(store.cursor().await?.rewound).await?.rewound;
+        let body = serde_json::to_string(&page)?;
+        let id = Digest::sha256(format!("{rewound} {} {body}", delivered.rewinds).as_bytes());
+        self.webhook.post(id, body).await?;
         self.limit = MOVEMENTS_AT_ONCE.min(self.limit + self.limit.div_ceil(4));
-        self.store.note_delivered(self.webhook.name(), delivered, page.next).await?;
+        store.note_delivered(self.webhook.name(), delivered, page.next).await?;
         self.begun = Some((Delivered { last: page.next, ..delivered }, taken));
         Ok(true)
     }

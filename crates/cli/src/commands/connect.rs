@@ -13,8 +13,8 @@ use futures_util::future::OptionFuture;
 use serde_json::json;
 use tidewater_client::Client;
 use tidewater_connector::{
-    Connector, Exchange, Group, LowBalances, Payer, PayerOptions, Store, StoreError, Threshold,
-    Watchlist, Webhook, WebhookError,
+    Connector, Exchange, Group, Http, LowBalances, Payer, PayerOptions, Store, StoreError,
+    Threshold, Watchlist, Webhook, WebhookError,
 };
 use tidewater_protocol::{HoldTerms, Position, PublicKey, WalletId};
 
@@ -135,8 +135,9 @@ impl Connect {
         let Self { api_token: token, listen, .. } = self;
         ensure!(token.len() >= MIN_TOKEN_BYTES, "--api-token must have at least 16 characters");
         ensure!(
-            !token.contains(char::is_control),
-            "--api-token has a line break or another control character, which no caller can send"
+            token.bytes().all(|it| matches!(it, b' '..=b'~')),
+            "--api-token has a line break, a control character or one beyond ASCII. A caller's HTTP \
+            library may refuse that, and show the token in its error"
         );
         ensure!(
             listen.ip().is_loopback() || self.allow_plaintext,
@@ -151,9 +152,9 @@ impl Connect {
         Ok(())
     }
 
-    fn webhook_at(&self, url: Option<&str>) -> Result<Option<Webhook>, WebhookError> {
+    fn webhook_at(&self, http: &Http, url: Option<&str>) -> Result<Option<Webhook>, WebhookError> {
         url.zip(self.webhook_secret.as_deref())
-            .map(|(url, secret)| Webhook::new(url, secret))
+            .map(|(url, secret)| Webhook::new(http.clone(), url, secret))
             .transpose()
     }
 
@@ -180,16 +181,18 @@ impl Connect {
         let keys = keys.collect::<Result<Vec<_>, _>>()?;
         let group_key = self.group_key.as_deref().map(wallet_file::read).transpose()?;
         let listed = self.watch.iter().map(|it| read_wallets(it)).collect::<Result<Vec<_>, _>>()?;
-        let webhook = self.webhook_at(self.webhook.as_deref())?;
-        let low_webhook = self.webhook_at(self.low_balance_webhook.as_deref())?;
+        let http =
+            Http::new(self.connection.authority()?.as_deref()).context("cannot set up TLS")?;
+        let webhook = self.webhook_at(&http, self.webhook.as_deref())?;
+        let low_webhook = self.webhook_at(&http, self.low_balance_webhook.as_deref())?;
         // SQLite makes its files itself, and they hold payments.
         rustix::process::umask(0o077.into());
         let (_, client) = self.connection.open().await?;
         let network = client.network().committee().network();
-        let bank = self.webhook_at(self.proposal_webhook.as_deref())?;
+        let bank = self.webhook_at(&http, self.proposal_webhook.as_deref())?;
         let exchange = self.directory.clone().zip(self.directory_publisher);
-        let exchange =
-            exchange.map(|it| Exchange::new(network, it, bank, self.details_secret.as_deref()));
+        let exchange = exchange
+            .map(|it| Exchange::new(http, network, it, bank, self.details_secret.as_deref()));
         let exchange = exchange.transpose().map_err(anyhow::Error::msg)?;
         let store = self.open_store(&client).await?;
         let Self { api_token: token, listen, release_expired_holds: releases_holds, keep, .. } =
@@ -224,7 +227,7 @@ impl Connect {
             .await
             .transpose()
             .map_err(|why| anyhow!("--low-balance: {why}"))?;
-        watchlist.always_watch(own.into_iter().chain(listed.concat()).collect(), &payer).await;
+        watchlist.always_watch(own.into_iter().chain(listed.concat()).collect(), &payer).await?;
         let port =
             tidewater_api::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let url = format!("http://{}", port.local_addr()?);

@@ -174,6 +174,8 @@ fn pays_each_reference_once(folder: &Folder, database: &str, copies: usize) {
         });
     }
     let connector = start(database);
+    // Alice had paid before she was added, and only Bob's movements count here.
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 200);
     let mut answers = Value::Null;
     eventually("each is applied", || {
         answers = connector.call("payments/batch", Some(batch(amounts.len()))).1;
@@ -219,7 +221,8 @@ fn the_api_answers_for_each_key_even_after_the_database_is_lost() {
             paid
         );
         assert_eq!(connector.call("payments?reference=another", None).0, 404);
-        assert_eq!(connector.order("payments", &format!("\"{uetr}\""), body("2.5")), paid);
+        assert_eq!(connector.order("payments", uetr, body("2.5")), paid);
+        assert_eq!(connector.order("payments", &format!("\"{uetr}\""), body("2.5")).0, 400);
         assert_eq!(connector.order("payments", uetr, body("2.51")).0, 409);
     }
     let receipt = new.call(&format!("receipts/{}", paid.1["id"].as_str().unwrap()), None).1;

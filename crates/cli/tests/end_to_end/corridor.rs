@@ -1,11 +1,12 @@
 //! Three firms on a private network, each with its own key, connector and bank.
 
+use std::collections::HashSet;
 use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use axum::Json;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Redirect, Response};
 use serde_json::{Value, json};
 use tidewater_protocol::{
@@ -44,7 +45,12 @@ impl Bank {
         };
         bank.answers(json!({ "accept": true }));
         let (questions, rule) = (bank.questions.clone(), bank.rule.clone());
-        let take = async move |Json(question): Json<Value>| {
+        let ids = Arc::<Mutex<HashSet<_>>>::default();
+        let take = async move |head: HeaderMap, Json(question): Json<Value>| {
+            // A receiver may handle no id twice.
+            if !ids.lock().unwrap().insert(head["webhook-id"].clone()) {
+                return StatusCode::CONFLICT.into_response();
+            }
             questions.lock().unwrap().push(question.clone());
             tokio::task::block_in_place(|| rule.lock().unwrap()(&question))
         };

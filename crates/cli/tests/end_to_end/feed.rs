@@ -245,6 +245,20 @@ fn a_feed_whose_database_was_lost_too_stops_where_the_log_has_gone_back() {
 
 const NEW: &str = "--database sqlite:new?mode=rwc";
 
+/// As earlier releases did, from where the stopped feed stands.
+fn watch_carol_without_a_note(folder: &Folder, database: &str) {
+    let carol = folder.wallet(CAROL).id();
+    folder.write(
+        "watch.sql",
+        format!(
+            "UPDATE feed SET last_watched = last_watched + 1; \
+            INSERT INTO watched SELECT last_watched, '{carol}', next_position FROM feed"
+        ),
+    );
+    let script = format!("sqlite3.connect('{database}').executescript(open('watch.sql').read())");
+    shell(folder, &format!("python3 -c \"import sqlite3; {script}\""));
+}
+
 /// Leaves a database of b1e7e849 at position 2. It has Bob's first 25.00, has then read 1.00 for this
 /// wallet, and has only then begun to watch Carol.
 fn make_an_old_database(folder: &Folder, payee: &str) {
@@ -252,7 +266,7 @@ fn make_an_old_database(folder: &Folder, payee: &str) {
     pay(folder, payee, "1");
     eventually("it has caught up", || connector.call("status", None).1["next_position"] == 2);
     drop(connector);
-    drop(Connector::start(folder, &format!("{NEW} {}", watching(folder, &[CAROL]))));
+    watch_carol_without_a_note(folder, "new");
     copy_to_an_old_database(folder, "");
 }
 
@@ -306,7 +320,8 @@ fn after_a_loss_that_was_filed_through(damage: &str) {
     }
     wait_for(&old, &["25.00", "1.00", "2.00"]);
     drop(old);
-    let old = Connector::start(&folder, &format!("{NEW} {}", watching(&folder, &[CAROL])));
+    watch_carol_without_a_note(&folder, "new");
+    let old = Connector::start(&folder, NEW);
     pay(&folder, CAROL, "3");
     let credits = ["25.00", "1.00", "2.00", "3.00"];
     wait_for(&old, &credits);
@@ -510,28 +525,6 @@ fn a_feed_without_a_key_goes_back_for_a_wallet_of_its_file() {
     wait_for(&connector, &["25.00"]);
 }
 
-/// Nothing outside its machine knows of the lost line (docs/spec/promises.md).
-#[test]
-fn a_feed_without_a_key_goes_back_for_a_line_that_a_restore_took_from_its_file() {
-    let folder = Folder::new();
-    let _localnet = folder.localnet(1);
-    let start =
-        |wallets| Connector::start(&folder, &format!("--from 1 {}", watching(&folder, wallets)));
-    drop(start(&[BOB]));
-    shell(&folder, &format!("tar --ignore-failed-read -cf backup {WHOLE_MACHINE}"));
-    let second = start(&[BOB, CAROL]);
-    pay(&folder, CAROL, "1");
-    wait_for(&second, &["1.00"]);
-    drop(second);
-    shell(&folder, &format!("rm -rf {WHOLE_MACHINE}; tar -xf backup"));
-    pay(&folder, BOB, "2");
-    wait_for(&start(&[BOB]), &["2.00"]);
-    let again = start(&[BOB, CAROL]);
-    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 1 });
-    assert_eq!(again.call("watched", Some(body)).1["after"], 16);
-    wait_for(&again, &["1.00", "2.00"]);
-}
-
 #[test]
 fn no_feed_stops_for_the_calls_of_another_in_the_same_place() {
     let folder = Folder::new();
@@ -578,7 +571,8 @@ fn readers_are_told_if_a_wallet_is_put_back_after_they_have_passed_its_credit() 
     let start = |copy| Connector::start(&folder, &options(copy));
     drop(watching_bob(&folder, &options("late")));
     shell(&folder, "tar -cf backup connector.db*");
-    drop(Connector::start(&folder, &(options("late") + " " + &watching(&folder, &[CAROL]))));
+    watch_carol_without_a_note(&folder, "connector.db");
+    drop(start("late"));
     shell(&folder, "rm connector.db*; tar -xf backup");
     let ignorant = start("ignorant");
     pay(&folder, CAROL, "1");

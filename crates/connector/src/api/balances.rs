@@ -25,7 +25,7 @@ pub(super) fn routes(payer: Arc<Payer>) -> OpenApiRouter {
         .with_state((payer, survey))
 }
 
-/// Read the balances of all the connector's own wallets, at one moment.
+/// Read the balances of all the wallets of `--key`, at one moment.
 #[utoipa::path(
     get, path = "/v1/balances", tag = "balances",
     responses(

@@ -179,7 +179,17 @@ async fn gather_signatures(
             (Some(circle), _) => circle.gather(order).await,
             (None, _) => Ok(order),
         };
-    Ok(Json(match signed {
+    let signed = async {
+        // Nobody else is asked for another of this connector's wallets, such as a branch that is paid.
+        let mut order = signed?;
+        let legs = action.terms().map_or_else(|| action.legs(), |it| it.legs.clone());
+        let payees = legs.iter().map(|it| it.to).filter(|&to| legs.iter().all(|it| it.from != to));
+        for keys in Vec::from_iter(payees.filter_map(|it| payer.wallets.get(&it).cloned())) {
+            order = keys.cosign(order).await?;
+        }
+        Ok(order)
+    };
+    Ok(Json(match signed.await {
         Err(Failure::Refused(it)) => {
             Decision { reason: Some(it.code), refused_by: it.by, ..Decision::default() }
         }

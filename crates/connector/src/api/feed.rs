@@ -1,6 +1,7 @@
 //! The calls that watch wallets, and read their movements.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use axum::Json;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
@@ -126,7 +127,7 @@ struct Unproven {
     complete_from: u64,
 }
 
-/// List the wallets for which the feed has stopped after an upgrade, since it cannot prove their earlier movements.
+/// List the wallets for which the feed has stopped, since it may lack their earlier movements.
 #[utoipa::path(
     get, path = "/v1/watched/unproven", tag = "feed",
     responses(
@@ -171,7 +172,7 @@ async fn movements(
         reference: reference.as_deref().map(parse_reference).transpose()?,
     };
     feed.condition.check_movements().await.map_err(unavailable)?;
-    feed.store.check_halt().await?;
+    check_complete(&feed).await?;
     let entries = feed.store.entries(filter, MAX_PAGE_MOVEMENTS).await?;
     if let Some(after) = after {
         check_after(&feed, after).await?;
@@ -180,6 +181,18 @@ async fn movements(
     let mut page = Page { next, ..Page::default() };
     entries.into_iter().flat_map(|it| it.1).for_each(|it| page.push(it));
     Ok(Json(page))
+}
+
+/// Fails while the feed may lack movements of a wallet that it is to watch.
+async fn check_complete(feed: &FeedState) -> Result<(), Problem> {
+    feed.store.check_halt().await?;
+    if feed.watchlist.is_taking_up.load(SeqCst) {
+        let why = feed.condition.feed_failure();
+        return Err(unavailable(
+            why.unwrap_or("it is taking up the wallets of its options".into()),
+        ));
+    }
+    Ok(())
 }
 
 /// Fails if the reader may have passed a movement of a wallet that the feed had forgotten, or has missed one that is deleted.
@@ -192,7 +205,7 @@ async fn check_after(feed: &FeedState, after: i64) -> Result<(), Problem> {
         feed.store.missed_from().await?.filter(|it| it * NUMBERS_PER_POSITION < after)
     {
         let advice = format!(
-            "the feed has run without a wallet since a restore, and has now filed its movements; \
+            "the feed has run without a wallet, as after a restore, and has now filed its movements; \
             watch your wallets again with `from` {from}, and take every reader back to that answer's `after`"
         );
         return Err(Problem::new(StatusCode::CONFLICT, advice));
@@ -222,7 +235,7 @@ async fn status(State(feed): State<FeedState>) -> Result<Json<Progress>, Problem
 
 pub(super) async fn progress(feed: &FeedState) -> Result<Progress, Problem> {
     feed.condition.check_feed().map_err(unavailable)?;
-    feed.store.check_halt().await?;
+    check_complete(feed).await?;
     let mut progress = Progress::from(feed.store.cursor().await?.next_position);
     let at = |why| unavailable(format!("at position {}, {why}", progress.next_position));
     feed.condition.check_lag().map_err(at)?;

@@ -15,7 +15,8 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Problem;
-use super::payments::{Key, NewPayment, answer, parse_amount, parse_wallet};
+use super::key::Key;
+use super::payments::{NewPayment, answer, parse_amount, parse_wallet};
 use crate::payer::Extras;
 use crate::{Payer, Payment};
 

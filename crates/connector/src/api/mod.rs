@@ -4,6 +4,7 @@ mod balances;
 mod corridor;
 mod feed;
 mod holds;
+mod key;
 mod lookups;
 mod monitoring;
 mod payments;
@@ -13,8 +14,8 @@ use std::sync::Arc;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
-use axum::http::header::AUTHORIZATION;
-use axum::middleware::{Next, from_fn_with_state};
+use axum::http::header::{AUTHORIZATION, CACHE_CONTROL};
+use axum::middleware::{Next, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing};
 use serde::Serialize;
@@ -45,7 +46,13 @@ pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router 
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     let guard = from_fn_with_state(Digest::sha256(token.as_bytes()), authenticate);
     let routes = calls.layer(guard).route("/v1/openapi.json", routing::get(Json(document)));
-    monitoring::watching(routes.merge(corridor::for_other_firms(payer)), feed)
+    let routes = monitoring::watching(routes.merge(corridor::for_other_firms(payer)), feed);
+    routes.layer(map_response(forbid_caching))
+}
+
+/// Each answer is private, or soon out of date.
+async fn forbid_caching(response: Response) -> impl IntoResponse {
+    ([(CACHE_CONTROL, "no-store")], response)
 }
 
 /// Tokens are compared by their hashes, so timing tells nothing about them.
@@ -62,6 +69,10 @@ async fn authenticate(State(wanted): State<Digest>, request: Request, next: Next
 }
 
 fn parse_reference(text: &str) -> Result<Reference, Problem> {
+    if key::without_prefix(text).is_some() {
+        let fault = format!("only the header takes {}; send the reference itself", key::ENCODED);
+        return Err(Problem::new(StatusCode::BAD_REQUEST, fault));
+    }
     let fault =
         "the reference is empty, has a space at an end, or has a character that is not allowed";
     Reference::from_text(text).ok_or_else(|| Problem::new(StatusCode::BAD_REQUEST, fault))
@@ -123,10 +134,11 @@ impl From<CallError> for Problem {
     fn from(error: CallError) -> Self {
         match error {
             CallError::Database(error) => error.into(),
-            CallError::NoKey | CallError::Refused(_) | CallError::Forbidden(..) => {
-                Self::invalid(error.to_string())
-            }
-            CallError::Open(_) | CallError::Unchecked(_) => {
+            CallError::NoKey
+            | CallError::NoKeyForLine(_)
+            | CallError::Refused(_)
+            | CallError::Forbidden(..) => Self::invalid(error.to_string()),
+            CallError::Open(_) | CallError::Unchecked(_) | CallError::Unsurveyed(_) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
             }
         }

@@ -12,13 +12,14 @@ use serde::{Deserialize, Serialize};
 use tidewater_api::json;
 use tidewater_client::{Answer, NotInLog, SavedHandovers};
 use tidewater_protocol::{
-    Action, AddressError, Currency, Leg, Reference, TransferError, TransferId, WalletId,
+    Action, AddressError, Currency, Leg, TransferError, TransferId, WalletId,
 };
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{Problem, parse_reference};
+use super::Problem;
+use super::key::Key;
 use crate::corridor::{Bic, Code, Details, MAX_BYTES, Sealed, Tags};
 use crate::payer::Extras;
 use crate::payment::CANCELLED;
@@ -147,36 +148,6 @@ pub(super) async fn parse_amount(
 ) -> Result<u64, Problem> {
     let amount = payer.client.currency(currency).await?.parse_amount(text);
     amount.map_err(|why| Problem::invalid(format!("{text} is not an amount of {currency}: {why}")))
-}
-
-/// The header of every call that moves money.
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header)]
-pub(super) struct Key {
-    /// Your reference, such as INV-42 or a UETR. Each takes effect at most once.
-    #[param(rename = "Idempotency-Key", value_type = String)]
-    reference: Reference,
-    #[param(ignore)]
-    text: Vec<u8>,
-}
-
-impl Key {
-    fn parse(text: &str) -> Result<Self, Problem> {
-        Ok(Self { reference: parse_reference(text)?, text: Reference::text_to_carry(text).into() })
-    }
-
-    pub fn instruction(self, wallet: WalletId, action: Action, memo: Vec<u8>) -> Instruction {
-        Instruction { wallet, reference: self.reference, text: self.text, action, memo }
-    }
-
-    pub fn of(headers: &HeaderMap) -> Result<Self, Problem> {
-        let text = headers.get("idempotency-key").and_then(|it| str::from_utf8(it.as_bytes()).ok());
-        let advice = "send your reference, in UTF-8, as the header `Idempotency-Key`";
-        let text = text.ok_or(Problem::new(StatusCode::BAD_REQUEST, advice))?;
-        // Some libraries send it in quotes, as a structured field. That must not be a second reference.
-        let bare = text.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
-        Self::parse(bare.unwrap_or(text))
-    }
 }
 
 /// Only a receipt is a success, so that a client's usual retries do the right thing.

@@ -13,7 +13,7 @@ use super::{
     Decision, Directory, Exchange, Firm, MAX_BYTES, Refusal, SIGNATURE, Sealed, Subject, Tags,
 };
 use crate::keys::Keys;
-use crate::{Failure, Payer, webhook};
+use crate::{Failure, Payer, outgoing};
 
 /// How long a firm and its bank may take, and how long a call may wait for its turn. An order lives for 30 s by default.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -142,7 +142,7 @@ impl Circle {
         Ok(decision)
     }
 
-    async fn call(&self, firm: &Firm, subject: Subject) -> Result<Decision, webhook::Failure> {
+    async fn call(&self, firm: &Firm, subject: Subject) -> Result<Decision, outgoing::Failure> {
         self.directory.check_current()?;
         let own = self.directory.owner(self.own).expect("a circle's own firm is listed");
         let (from, to, time) = (own.bic.clone(), firm.bic.clone(), SystemTime::now().into());
@@ -153,10 +153,10 @@ impl Circle {
         let signer = signer.ok_or("this connector has none of its own firm's listed keys")?;
         let message = SignedProposal::message_of(&body, self.exchange.network);
         let signature = self.keys.clone().with(move |_| signer.signature(&message)).await?;
-        let request = self.exchange.http.post(&firm.url).header("content-type", "application/json");
+        let request = self.exchange.http.post_json(firm.url.parse()?);
         let request = request.header(SIGNATURE, hex::encode(signature)).body(body);
-        let response = request.send().await.map_err(webhook::causes)?;
-        let (status, body) = (response.status(), webhook::read(response, MAX_BYTES).await?);
+        let response = request.send().await.map_err(outgoing::causes)?;
+        let (status, body) = (response.status(), outgoing::read(response, MAX_BYTES).await?);
         if !status.is_success() {
             let problem = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
             return Err(format!("{status} {}", problem["message"].as_str().unwrap_or("")).into());

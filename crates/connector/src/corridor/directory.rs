@@ -1,7 +1,6 @@
 //! The signed list of firms. It is the only source of the URLs that a connector calls, and of the keys that may call it.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -13,6 +12,7 @@ use tokio::sync::Semaphore;
 use utoipa::ToSchema;
 
 use super::proposal::{Signed, is_signed};
+use crate::outgoing::is_loopback;
 
 /// The most calls to one firm that are under way. At 0.1 s for each, that allows 5,000 a second.
 const MAX_CALLS: usize = 512;
@@ -56,8 +56,7 @@ impl Firm {
     /// Details must not travel in the clear, and only TLS shows whose answer it is.
     fn check(&self) -> Result<(), &'static str> {
         let url = Url::parse(&self.url).or(Err("its `url` is not a URL"))?;
-        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-        let is_local = host.parse::<IpAddr>().is_ok_and(|it| it.is_loopback());
+        let is_local = url.host_str().is_some_and(is_loopback);
         if url.scheme() != "https" && !(url.scheme() == "http" && is_local) {
             return Err("its `url` must be https://, or http:// with a loopback address");
         }

@@ -25,7 +25,7 @@ pub use self::directory::{Bic, Directory, Firm};
 pub(crate) use self::proposal::{Decision, Details, MAX_BYTES, Quote, SIGNATURE, Sealed, Subject};
 pub(crate) use self::refunds::Refunds;
 pub(crate) use self::tags::{Code, Refusal, Tags};
-use crate::{RETRY_DELAY, Webhook, webhook};
+use crate::{Http, RETRY_DELAY, Webhook, webhook};
 
 /// What a connector needs to deal with other firms.
 pub struct Exchange {
@@ -37,12 +37,13 @@ pub struct Exchange {
     /// Where its own bank decides on others' proposals.
     webhook: Option<Webhook>,
     secret: Option<Hmac<Sha256>>,
-    http: reqwest::Client,
+    http: Http,
 }
 
 impl Exchange {
     /// The directory in `file` must be signed by `publisher`. The salts of details follow from `secret`.
     pub fn new(
+        http: Http,
         network: NetworkId,
         (file, publisher): (PathBuf, PublicKey),
         webhook: Option<Webhook>,
@@ -51,7 +52,7 @@ impl Exchange {
         let fault =
             "--details-secret must be at least 24 bytes in base64: `openssl rand -base64 32`";
         let secret = secret.map(|it| webhook::key_of(it).ok_or(fault)).transpose()?;
-        let (http, directory) = (webhook::http().map_err(|it| it.to_string())?, RwLock::default());
+        let directory = RwLock::default();
         let exchange = Self { network, file, publisher, directory, webhook, secret, http };
         exchange.read().map(|()| exchange.into())
     }

@@ -4,24 +4,31 @@
 //! A refund takes the first free number, and must fit into what the holders of the lower ones have left.
 //! The ISO 20022 gateway numbers its returns by the same keys.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 
 use futures_util::future::try_join_all;
+use itertools::Itertools;
 use tidewater_client::{Client, OutboxAnswer, OutboxError, ReadError, Resolution, Search};
 use tidewater_protocol::{
-    Action, BookClaim, BookEntry, Currency, Digest, Leg, Order, Outcome, Position, Reference,
-    Timestamp, TransferId, WalletId,
+    Action, BookClaim, Currency, Digest, Leg, Order, Outcome, Position, Reference, Timestamp,
+    Transfer, TransferId, WalletId,
 };
 
 use super::{Code, Refusal, Tags};
 use crate::grouped::Grouped;
-use crate::movement::sender_of;
+use crate::movement::{first_payer, sender_of};
 use crate::payer::Sending;
 use crate::{Failure, Payer};
 
-/// What the holder of each number has refunded, as far as that has been read.
-type Amounts = HashMap<BookEntry, u128>;
+/// Whom the holder of each number has refunded, and how much, as far as that has been read.
+type Amounts = HashMap<Position, Refund>;
+
+#[derive(Clone, Copy)]
+struct Refund {
+    to: WalletId,
+    amount: u128,
+}
 
 /// What the refunds that are under way share.
 pub(crate) struct Refunds {
@@ -41,22 +48,64 @@ impl Refunds {
     }
 }
 
-/// What a payment has brought one wallet from one sender.
+/// What a payment has brought one wallet in one currency.
 pub(super) struct Credit {
     id: TransferId,
     position: Position,
     time: Timestamp,
     wallet: WalletId,
     currency: Currency,
-    amount: u128,
-    /// The end of its numbers' texts.
+    total: u128,
+    /// The part that has come from the wallet which is to be refunded.
+    from_sender: u128,
+    /// The first is the one whose numbers are claimed.
+    series: Vec<Series>,
+}
+
+/// Numbers under which refunds of a payment may lie. Earlier releases named them by any wallet that pays a leg,
+/// and by any spelling that travelled with the reference.
+struct Series {
+    /// The end of the numbers' texts.
     name: String,
+    /// Whether it is the first payer's. A gateway's return, which may name no payment, has no other.
+    is_of_first_payer: bool,
+}
+
+impl Series {
+    fn all_of(payment: &Transfer, currency: Currency) -> Vec<Self> {
+        let (shown, bare) = (payment.reference_text(), payment.reference().to_text());
+        let usual = if Reference::text_to_carry(&shown).is_empty() { &bare } else { &shown };
+        let spellings = [usual, &bare].map(String::as_str).into_iter();
+        let spellings =
+            spellings.chain(str::from_utf8(payment.text()).ok().filter(|it| !it.is_empty()));
+        let legs = Vec::from_iter(payment.legs());
+        let payers = legs.iter().map(|it| it.from).filter(|&it| it != WalletId::HELD);
+        let series = |(payer, spelling)| Self {
+            name: format!("{payer} {spelling} {currency}"),
+            is_of_first_payer: Some(payer) == first_payer(&legs),
+        };
+        payers.cartesian_product(spellings).unique().map(series).collect()
+    }
+
+    fn key(&self, number: usize) -> Reference {
+        let hash = Digest::sha256(format!("return {number} of {}", self.name).as_bytes());
+        Reference(*hash.0.first_chunk().expect("a hash is longer"))
+    }
 }
 
 impl Credit {
-    fn refunded_by(&self, legs: impl Iterator<Item = Leg>) -> u128 {
-        let debits = legs.filter(|it| it.from == self.wallet && it.currency == self.currency);
-        debits.map(|it| u128::from(it.amount)).sum()
+    fn refund_by(&self, legs: &[Leg]) -> Refund {
+        let debits =
+            legs.iter().filter(|it| it.from == self.wallet && it.currency == self.currency);
+        let to = legs.last().map_or(WalletId::NOBODY, |it| it.to);
+        Refund { to, amount: debits.map(|it| u128::from(it.amount)).sum() }
+    }
+
+    fn has_room(&self, earlier: &[Refund], new: Refund) -> bool {
+        let all = earlier.iter().chain([&new]);
+        let to_sender = all.clone().filter(|it| it.to == new.to);
+        all.map(|it| it.amount).sum::<u128>() <= self.total
+            && to_sender.map(|it| it.amount).sum::<u128>() <= self.from_sender
     }
 }
 
@@ -80,12 +129,10 @@ impl Payer {
             let (mut amounts, mut last) = (turn.lock().await, None::<(Reference, _)>);
             loop {
                 let next = self.next_number(&credit, &mut amounts).await;
-                let (claim, refunded) = next.map_err(OutboxError::from)?;
+                let (claim, earlier) = next.map_err(OutboxError::from)?;
                 if let Some((_, answer)) = last.filter(|it| it.0 == claim.key) {
                     return Ok(answer);
-                } else if refunded + credit.refunded_by(order.action.legs().into_iter())
-                    > credit.amount
-                {
+                } else if !credit.has_room(&earlier, credit.refund_by(&order.action.legs())) {
                     return Err(Failure::Refused(Refusal { code: Code("AM09".into()), by: None }));
                 }
                 match self
@@ -121,45 +168,59 @@ impl Payer {
         let (payment, receipt) =
             found.ok_or_else(|| invalid("no such payment has been applied"))?;
         let paid = Vec::from_iter(payment.legs());
-        let credits = paid.iter().enumerate().filter(|(index, it)| {
-            it.to == wallet && it.currency == currency && sender_of(&paid, *index) == sender
-        });
-        let amount = credits.map(|it| u128::from(it.1.amount)).sum();
-        if amount == 0 {
+        let credits =
+            paid.iter().enumerate().filter(|it| it.1.to == wallet && it.1.currency == currency);
+        let total = credits.clone().map(|it| u128::from(it.1.amount)).sum();
+        let from_sender = credits.filter(|it| sender_of(&paid, it.0) == sender);
+        let from_sender = from_sender.map(|it| u128::from(it.1.amount)).sum();
+        if from_sender == 0 {
             return Err(invalid(
                 "the first leg must be in a currency that it brought you, and the last must go to its sender",
             ));
         }
         let (position, time) = (receipt.entry().position, receipt.results.statement.timestamp);
-        let name = format!("{sender} {} {currency}", payment.reference_text());
-        Ok(Credit { id, position, time, wallet, currency, amount, name })
+        let series = Series::all_of(&payment, currency);
+        Ok(Credit { id, position, time, wallet, currency, total, from_sender, series })
     }
 
-    /// The claim of the first free number, and what the lower ones have refunded.
+    /// The claim of the first free number, and the refunds so far.
     async fn next_number(
         &self,
         credit: &Credit,
         known: &mut Amounts,
-    ) -> Result<(BookClaim, u128), ReadError> {
-        let (book, mut entries) = (self.outbox.book(credit.wallet), Vec::new());
+    ) -> Result<(BookClaim, Vec<Refund>), ReadError> {
+        let book = self.outbox.book(credit.wallet);
         book.catch_up().await?;
-        let claim = loop {
-            let hash =
-                Digest::sha256(format!("return {} of {}", entries.len(), credit.name).as_bytes());
-            let key = Reference(*hash.0.first_chunk().expect("a hash is longer"));
-            match book.search(key).await? {
-                Search::Free(head) => break BookClaim { signer: 0, head, key },
-                Search::Used(entry) => entries.push(entry),
+        let (mut next, mut holders) = (None, BTreeMap::new());
+        for series in &credit.series {
+            for number in 0.. {
+                let key = series.key(number);
+                match book.search(key).await? {
+                    Search::Free(head) => {
+                        next.get_or_insert(BookClaim { signer: 0, head, key });
+                        break;
+                    }
+                    // A sender may have paid twice under one reference.
+                    Search::Used(entry)
+                        if entry.is_paid() && entry.position() > credit.position =>
+                    {
+                        holders.entry(entry.position()).or_insert(series.is_of_first_payer);
+                    }
+                    Search::Used(_) => {}
+                }
             }
-        };
-        // A sender may have paid twice under one reference.
-        entries.retain(|it| it.is_paid() && it.position() > credit.position);
-        let unread = Vec::from_iter(entries.iter().filter(|it| !known.contains_key(it)).copied());
-        let records = try_join_all(unread.iter().map(|it| book.record(it.position()))).await?;
-        for (entry, (paid, _)) in unread.into_iter().zip(records) {
-            let counts = Tags::of(paid.memo()).refund.is_none_or(|it| it.0 == credit.id);
-            known.insert(entry, credit.refunded_by(paid.legs().filter(|_| counts)));
         }
-        Ok((claim, entries.iter().map(|it| known[it]).sum()))
+        let unread = Vec::from_iter(holders.keys().filter(|it| !known.contains_key(it)).copied());
+        let records = try_join_all(unread.iter().map(|&it| book.record(it))).await?;
+        for (position, (paid, _)) in unread.into_iter().zip(records) {
+            let counts =
+                Tags::of(paid.memo()).refund.map_or(holders[&position], |it| it.0 == credit.id);
+            known.insert(
+                position,
+                credit.refund_by(&Vec::from_iter(paid.legs().filter(|_| counts))),
+            );
+        }
+        let claim = next.expect("a payment with a sender has a payer");
+        Ok((claim, holders.keys().map(|it| known[it]).collect()))
     }
 }

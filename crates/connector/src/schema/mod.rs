@@ -9,8 +9,12 @@ use crate::database::InTime;
 use crate::{Store, StoreError, stamps};
 
 /// Each runs once, and `feed.steps` has the number of the last that has. Only add to this list.
-const STEPS: [(i64, &str); 3] =
-    [(1, include_str!("1.sql")), (13, include_str!("13.sql")), (15, include_str!("15.sql"))];
+const STEPS: [(i64, &str); 4] = [
+    (1, include_str!("1.sql")),
+    (13, include_str!("13.sql")),
+    (15, include_str!("15.sql")),
+    (16, include_str!("16.sql")),
+];
 
 impl Store {
     /// All or nothing. A database that has no name is named after its place.

@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde_json::json;
 use tidewater_client::{Client, ClientConfig, Network};
 use tidewater_connector::{
-    Connector, Directory, Exchange, Payer, PayerOptions, Store, Watchlist, Webhook,
+    Connector, Directory, Exchange, Http, Payer, PayerOptions, Store, Watchlist, Webhook,
 };
 use tidewater_protocol::{Digest, NetworkId, Position, WalletKey};
 use tidewater_testkit::wallet_key;
@@ -51,8 +51,11 @@ async fn start_both() -> [SocketAddr; 2] {
     let accept = axum::routing::post(async |_: String| r#"{"accept":true,"amount":"1"}"#);
     tokio::spawn(axum::serve(bank, accept).into_future());
     for (wallet, port) in (2..).zip(ports) {
-        let (bank, signed) = (Webhook::new(&url, SECRET).ok(), (file.clone(), wallet_key(2).id()));
-        let exchange = Exchange::new(network, signed, bank, Some(SECRET)).expect("it is sound");
+        let http = Http::new(None).expect("TLS can be set up");
+        let (bank, signed) =
+            (Webhook::new(http.clone(), &url, SECRET).ok(), (file.clone(), wallet_key(2).id()));
+        let exchange =
+            Exchange::new(http, network, signed, bank, Some(SECRET)).expect("it is sound");
         start(wallet_key(wallet), exchange, port).await;
     }
     addresses
@@ -109,6 +112,7 @@ pub fn examples() -> Vec<Vec<u8>> {
         format!("POST /v1/watched\n\n{{\"wallets\":[\"{to}\"]}}"),
         "POST /v1/watched\n\n{\"wallets\":[],\"from\":0,\"acknowledge\":0}".into(),
         "POST /v1/payments/cancel\nINV-6\n{}".into(),
+        "POST /v1/payments/cancel\nUTF-8''A%C3%91O%206\n{}".into(),
         format!("GET /v1/receipts/{id}"),
         "POST /v1/payments/lookup\n\n{\"references\":[\"INV-1\",\"INV-9\"]}".into(),
         "GET /v1/payments?reference=INV-1".into(),

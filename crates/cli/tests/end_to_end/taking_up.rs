@@ -1,0 +1,140 @@
+//! A feed that answers 200 lacks nothing of a wallet that has been added to its options.
+
+use serde_json::json;
+
+use crate::connector::{Connector, amounts_of};
+use crate::feed::{NOTARY, pay, refusal, shell, watching};
+use crate::harness::{BOB, Folder, eventually};
+use crate::postgres::Postgres;
+
+const CAROL: &str = "localnet/wallets/carol.key";
+
+#[track_caller]
+fn wait_for(connector: &Connector, amounts: &[&str]) {
+    eventually("the feed has every credit", || {
+        let page = connector.call("movements", None).1;
+        page["movements"].as_array().is_some_and(|it| amounts_of(it) == amounts)
+    });
+}
+
+#[track_caller]
+fn wait_for_a_stop(connector: &Connector, words: &str) {
+    eventually("it has named the cause", || {
+        let answers = ["status", "movements"].map(|it| connector.call(it, None));
+        assert!(answers.iter().all(|it| it.0 == 503), "{answers:?}");
+        answers.iter().all(|it| it.1.to_string().contains(words))
+    });
+}
+
+/// Bob's feed, from position 1, has passed this wallet's credit of 5.00 at position 1.
+fn after_a_credit_to(folder: &Folder, wallet: &str, options: &str) {
+    let connector = Connector::start(folder, &format!("--from 1 --key {BOB} {options}"));
+    pay(folder, wallet, "5");
+    pay(folder, BOB, "1");
+    wait_for(&connector, &["1.00"]);
+}
+
+fn with_carol(folder: &Folder, options: &str) -> Connector {
+    Connector::start(folder, &format!("--key {BOB} --key {CAROL} --group-key {BOB} {options}"))
+}
+
+#[test]
+fn a_wallet_that_has_moved_before_it_was_added_stops_the_feed_until_it_is_watched_from_earlier() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let (_localnet, database) = (folder.localnet(1), format!("--database {}", postgres.url));
+    after_a_credit_to(&folder, CAROL, &database);
+    // A later credit must not hide the earlier one.
+    pay(&folder, CAROL, "7");
+    let (connector, carol) = (with_carol(&folder, &database), folder.wallet(CAROL).id());
+    wait_for_a_stop(&connector, "watched/unproven");
+    let unproven = json!([{ "wallet": carol, "complete_from": 3 }]);
+    assert_eq!(connector.call("watched/unproven", None).1, unproven);
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": [carol], "from": 1 }))).0, 200);
+    wait_for(&connector, &["5.00", "1.00", "7.00"]);
+}
+
+#[test]
+fn the_banks_word_that_it_needs_no_earlier_movement_lasts() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    after_a_credit_to(&folder, CAROL, "");
+    let connector = with_carol(&folder, "");
+    wait_for_a_stop(&connector, "watched/unproven");
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 200);
+    drop(connector);
+    pay(&folder, CAROL, "7");
+    wait_for(&with_carol(&folder, ""), &["1.00", "7.00"]);
+}
+
+#[test]
+fn a_wallet_that_has_moved_only_before_the_feed_began_or_since_it_stood_stops_nothing() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    pay(&folder, CAROL, "5");
+    let connector = Connector::start(&folder, &format!("--from 2 --key {BOB}"));
+    pay(&folder, BOB, "1");
+    wait_for(&connector, &["1.00"]);
+    drop(connector);
+    pay(&folder, CAROL, "7");
+    wait_for(&with_carol(&folder, ""), &["1.00", "7.00"]);
+}
+
+#[test]
+fn a_database_whose_release_has_left_out_a_wallets_first_credit_stops() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    after_a_credit_to(&folder, CAROL, "");
+    drop(with_carol(&folder, ""));
+    let undo = "DELETE FROM unproven; DROP TABLE surveyed; ALTER TABLE feed DROP returns; \
+        UPDATE feed SET steps = 15";
+    let script = format!("import sqlite3; sqlite3.connect('connector.db').executescript('{undo}')");
+    shell(&folder, &format!("python3 -c \"{script}\""));
+    wait_for_a_stop(&with_carol(&folder, ""), "watched/unproven");
+}
+
+#[test]
+fn no_wallet_is_added_without_a_note_that_a_restored_feed_would_meet() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    wait_for(&Connector::start(&folder, &watching(&folder, &[BOB])), &["25.00"]);
+    let both = watching(&folder, &[BOB, CAROL]);
+    assert!(refusal(&folder, &both, &[]).contains("is new in --watch"));
+
+    folder.run("--json wallet new new.key").json(0);
+    let connector = Connector::start(&folder, &format!("{both} --group-key new.key"));
+    wait_for_a_stop(&connector, "key with an account");
+    pay(&folder, CAROL, "2");
+    pay(&folder, "new.key", "1");
+    wait_for(&connector, &["25.00", "2.00"]);
+}
+
+#[test]
+fn balances_show_no_wallet_that_the_feed_does_not_watch() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let connector = Connector::start(&folder, &format!("--key {BOB} {NOTARY}"));
+    let (balances, bob) = (connector.call("balances", None).1, json!(folder.wallet(BOB).id()));
+    let balances = balances["balances"].as_array().unwrap();
+    assert!(!balances.is_empty() && balances.iter().all(|it| it["wallet"] == bob), "{balances:?}");
+}
+
+#[test]
+fn an_expired_hold_that_is_filed_late_is_released() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let payment = json!({ "to": folder.wallet(BOB).id(), "amount": "5", "currency": "USD" });
+    let placer = Connector::named(&folder, "placer", &format!("--key {CAROL}"));
+    let hold = |connector: &Connector, key| {
+        let body = json!({ "payment": payment, "expires_in": "1s" });
+        assert_eq!(connector.order("holds", key, body).1["status"], "applied");
+    };
+    hold(&placer, "EARLY");
+    let options = format!("--from 2 --key {CAROL} --release-expired-holds");
+    let connector = Connector::start(&folder, &options);
+    let is_released = |key: &str| placer.movements(&format!("reference={key}")).len() == 2;
+    hold(&connector, "LATE");
+    eventually("it has read beyond the first hold", || is_released("LATE"));
+    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 1 });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+    eventually("that is released too", || is_released("EARLY"));
+}

@@ -1,0 +1,9 @@
+-- From the tables of a2ceeff6.
+
+-- The connector's own wallets that have been checked for movements from before their `since`.
+CREATE TABLE IF NOT EXISTS surveyed (wallet TEXT PRIMARY KEY);
+-- Restoring a backup from before this step leaves the table behind.
+DELETE FROM surveyed;
+
+-- How often the feed has gone back. Whoever has read its movements before that may lack some.
+ALTER TABLE feed ADD COLUMN returns BIGINT NOT NULL DEFAULT 0;
