@@ -16,7 +16,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::Deserialize;
 use tidewater_api::{Backend, Caller, NodeStatus, Unavailable};
-use tidewater_protocol::{BlockResults, Height};
+use tidewater_protocol::{BlockResults, Height, parse_duration};
 use tidewater_validator::{Evidence, TIME_TO_STOP};
 
 use self::login::Login;
@@ -110,9 +110,8 @@ struct WholeQuery {
 
 /// Succeeds while this validator is a complete copy of the log. A ready one may not be.
 async fn whole(validator: Validator, Query(query): Query<WholeQuery>) -> Verdict {
-    let parse = |text: String| {
-        text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(&text))
-    };
+    let parse =
+        |text: String| text.parse().map(Duration::from_secs).or_else(|_| parse_duration(&text));
     match query.within.map_or(Ok(Duration::MAX), parse) {
         Ok(within) => verdict(validator.whole(within).await),
         Err(error) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Transfer, TransferId, Uptime, Verified};
+use tidewater_protocol::{Epoch, Transfer, TransferId, Uptime, Verified};
 use tidewater_rpc::Answer;
 use tidewater_validator::ClientId;
 
@@ -37,6 +37,8 @@ pub enum Action<C> {
         client: ClientId,
         /// When they came.
         arrived_at: Uptime,
+        /// The epoch by whose rules they were checked.
+        checked_in: Epoch,
         /// At least one.
         transfers: Vec<(TransferId, Verified<Transfer>)>,
     },

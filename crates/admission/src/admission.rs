@@ -224,13 +224,13 @@ impl<C: Clone> Admission<C> {
             {
                 self.hold(now, Doubt::Unfit { epoch, ticket, origin: origin.split_off(0), faults });
             }
-            self.screen(origin, sound, false);
+            self.screen(origin, (sound, epoch), false);
         }
     }
 
     /// The ledger has been asked. Those that could still enter the log go to the validator.
     pub fn on_screened(&mut self, now: Now, Screened { screen, screenings }: Screened<C>) {
-        let Screen { ticket, mut origin, transfers: sound, is_current } = screen;
+        let Screen { ticket, mut origin, transfers: sound, checked_in, is_current } = screen;
         let has_room = !is_current || self.take_room_again(&mut origin);
         let (mut new, mut repeats, mut doubted) = (Vec::new(), Vec::new(), Vec::new());
         for ((id, transfer), screening) in sound.into_iter().zip(screenings) {
@@ -251,7 +251,7 @@ impl<C: Clone> Admission<C> {
             let mut origin =
                 origin.split_off(doubted.iter().map(|(_, it)| Room::bytes_for(it)).sum());
             self.queue.set_aside(&mut origin);
-            let screen = Screen { ticket, origin, transfers: doubted, is_current };
+            let screen = Screen { ticket, origin, transfers: doubted, checked_in, is_current };
             self.hold(now.uptime, Doubt::Screened(screen));
         }
         if new.is_empty() {
@@ -260,7 +260,7 @@ impl<C: Clone> Admission<C> {
         let Origin { client, arrived_at, .. } = origin;
         let (ids, transfers) = (new.iter().map(|(id, _)| *id).collect(), new);
         self.submitted.insert(ticket, (origin, ids));
-        self.actions.push(Action::Submit { ticket, client, arrived_at, transfers });
+        self.actions.push(Action::Submit { ticket, client, arrived_at, checked_in, transfers });
     }
 
     /// Says whether the room of a submission that was set aside is still there.
@@ -278,10 +278,10 @@ impl<C: Clone> Admission<C> {
         }
         while let Some(doubt) = self.held.pop_since(as_of) {
             match doubt {
-                Doubt::Screened(Screen { ticket, origin, mut transfers, .. }) => {
+                Doubt::Screened(Screen { ticket, origin, mut transfers, checked_in, .. }) => {
                     // They need a ticket of their own: the validator may still have the old one.
                     transfers.retain(|(id, _)| self.waiters.withdraw(*id, ticket).is_some());
-                    self.screen(origin, transfers, true);
+                    self.screen(origin, (transfers, checked_in), true);
                 }
                 Doubt::Unfit { epoch: checked_in, ticket, origin, faults }
                     if checked_in == epoch =>
@@ -407,10 +407,16 @@ impl<C: Clone> Admission<C> {
         }
     }
 
-    fn screen(&mut self, origin: Origin<C>, transfers: Vec<Sound>, is_current: bool) {
+    fn screen(
+        &mut self,
+        origin: Origin<C>,
+        (transfers, checked_in): (Vec<Sound>, Epoch),
+        is_current: bool,
+    ) {
         match self.start_waiting(&origin, &transfers) {
             Some(ticket) => {
-                self.actions.push(Action::Screen(Screen { ticket, origin, transfers, is_current }));
+                let screen = Screen { ticket, origin, transfers, checked_in, is_current };
+                self.actions.push(Action::Screen(screen));
             }
             None => self.queue.release(&origin),
         }

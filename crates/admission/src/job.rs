@@ -62,6 +62,7 @@ pub struct Screen<C> {
     pub(crate) ticket: u64,
     pub(crate) origin: Origin<C>,
     pub(crate) transfers: Vec<Sound>,
+    pub(crate) checked_in: Epoch,
     /// Whether the ledger is known to hold all that was acked before they came.
     pub(crate) is_current: bool,
 }

@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tower::ServiceExt;
 
-use crate::server::{ACCEPT_RETRY_DELAY, impatient};
+use crate::server::{ACCEPT_RETRY_DELAY, impatient, uncached};
 
 /// The limits of such a port.
 #[derive(Clone, Copy)]
@@ -75,7 +75,7 @@ impl PlainServer {
         _ = socket.set_nodelay(true);
         let answer = |request: hyper::Request<Incoming>| async {
             *activity.lock() = Activity::CallingSince(Instant::now());
-            let response = routes.clone().oneshot(request.map(impatient)).await;
+            let response = routes.clone().oneshot(request.map(impatient)).await.map(uncached);
             *activity.lock() = Activity::IdleSince(Instant::now());
             response
         };

@@ -9,7 +9,9 @@ use std::time::Duration;
 use axum::body::Body;
 use futures_util::future::OptionFuture;
 use futures_util::{TryStreamExt, stream};
+use hyper::Response;
 use hyper::body::Incoming;
+use hyper::header::{CACHE_CONTROL, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -229,6 +231,13 @@ async fn serve_http1(
         _ = tokio::time::timeout(LINGER_TIME, linger(stream)).await;
     }
     Ok(ended?)
+}
+
+/// A web cache does not know that a pass is a credential, and would give the answer to anybody.
+/// Nor does it know when an answer has become stale.
+pub(crate) fn uncached<B>(mut response: Response<B>) -> Response<B> {
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
 }
 
 /// Closing a socket with unread bytes resets it, so a client that is still sending would never see

@@ -108,6 +108,7 @@ impl Node {
             max_client_connections: ports.api.max_connections(),
             api_certificate: ports.api.certificate(),
             current_as_of: watch::Sender::default(),
+            covered_as_of: watch::Sender::default(),
             clock,
             mailboxes,
             metrics,

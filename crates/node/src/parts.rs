@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_links::Links;
-use tidewater_protocol::{Epoch, Member, Uptime};
+use tidewater_protocol::{BlockHeader, Epoch, Member, Uptime};
 use tidewater_replica::{Executor, Reader};
 use tidewater_storage::Store;
 use tidewater_validator::{HistoryStatus, Release};
@@ -42,6 +42,8 @@ pub(crate) struct Parts {
     pub(crate) api_certificate: Option<Arc<tidewater_api::Certificate>>,
     /// All that had been acked by this time has been executed here (C9).
     pub(crate) current_as_of: watch::Sender<Uptime>,
+    /// The same for a block that only others have executed.
+    pub(crate) covered_as_of: watch::Sender<Option<(Uptime, BlockHeader)>>,
     pub(crate) clock: Arc<Clock>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) metrics: Arc<Metrics>,

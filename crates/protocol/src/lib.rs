@@ -15,6 +15,7 @@ pub mod codec;
 mod coding;
 mod consensus;
 mod digest;
+mod duration;
 mod governance;
 mod network;
 mod numbers;
@@ -36,6 +37,7 @@ pub use consensus::block::{
 pub use consensus::bundle::{Bundle, BundleCertificate, BundleDigest};
 pub use consensus::statements::{LinkSigner, Row, Sheet, SheetRow, Statements, StorageStatement};
 pub use digest::Digest;
+pub use duration::{DurationError, parse_duration};
 pub use governance::{
     Amendment, Applicant, Approval, Approved, Change, Document, Ed25519Signature, GoWithout,
     Governance, GovernanceEntry, GovernanceError, KeyChange, KeyProof, NextQuorum,

@@ -81,6 +81,9 @@ pub enum Event {
     Readiness(Readiness),
     /// All that had been acked anywhere by this time, on its own clock, is executed here (C9).
     Current(Uptime),
+    /// All that had been acked by this time lies before this final block. Others have executed it,
+    /// and this validator has not (C9).
+    Covered(Uptime, Arc<Block>),
     /// A peer's turn at maintenance waits for a review of history (W15). The numbers rise.
     ReviewWanted(u64),
     /// A peer sends too much, and its batch lane is not to be read for this long.

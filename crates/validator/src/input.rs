@@ -1,8 +1,8 @@
 //! Everything that can happen to a validator.
 
 use tidewater_protocol::{
-    BatchHeader, Epochs, NextQuorum, Seal, Signature, Transfer, TransferId, Uptime, ValidatorIndex,
-    Verified,
+    BatchHeader, Epoch, Epochs, NextQuorum, Seal, Signature, Transfer, TransferId, Uptime,
+    ValidatorIndex, Verified,
 };
 
 use crate::{
@@ -20,6 +20,8 @@ pub enum Input {
         client: ClientId,
         /// When they came.
         arrived_at: Uptime,
+        /// The epoch by whose rules they were checked. It may have ended since.
+        checked_in: Epoch,
         /// Admission has taken room for them, and has checked them.
         transfers: Vec<(TransferId, Verified<Transfer>)>,
     },

@@ -55,6 +55,8 @@ pub struct Status {
     pub readiness: Readiness,
     /// Why it cannot take part, unless it can (C11).
     pub hindrance: Option<Hindrance>,
+    /// Since when it has refused every new transfer, however much room it had.
+    pub refusing_since: Option<Uptime>,
     /// Whether it has a turn or is stopping, and the lead has gone elsewhere if it could (L3).
     pub has_given_up_lead: bool,
     /// The peers whose votes have lately come. A guest hears none.

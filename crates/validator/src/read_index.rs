@@ -7,12 +7,16 @@
 //!
 //! That member may since have woken from an image of its memory, or a copy of it may have voted.
 //! So it reads its mark after the question has come, and answers only if it has not forgotten.
+//!
+//! A validator whose executor lags has no present state to give, but it still learns the height.
+//! A client needs that from a quorum, and the state only from f+1.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Committee, Height, Recipients, Uptime, ValidatorIndex};
+use tidewater_protocol::{Block, Committee, Height, Recipients, Uptime, ValidatorIndex};
 
 use crate::{Action, Event, Unsigned};
 
@@ -36,6 +40,8 @@ struct Poll {
     began_at: Uptime,
     /// By member.
     heights: Vec<Option<Height>>,
+    /// The least height that covers the answers of a quorum.
+    needed: Option<Height>,
 }
 
 /// Runs one poll at a time. All who ask while it is open share the next.
@@ -46,6 +52,8 @@ pub(crate) struct ReadIndex {
     gap: Duration,
     is_wanted: bool,
     poll: Option<Poll>,
+    /// Polls that have ended before we had executed their heights. There is one for each height at most.
+    unexecuted: VecDeque<(Height, Uptime)>,
     /// When the open poll is repeated, or else the next may begin.
     next_attempt: Uptime,
     /// Each asker's newest poll, ours included, until the mark is next read.
@@ -65,6 +73,7 @@ impl ReadIndex {
             gap: gap.mul_f64(committee.parameters().timeout_factor()).min(REPEAT_AFTER).max(gap),
             is_wanted: false,
             poll: None,
+            unexecuted: VecDeque::new(),
             next_attempt: Uptime(0),
             questions: BTreeMap::new(),
             next_reading: Uptime(0),
@@ -84,12 +93,36 @@ impl ReadIndex {
     /// Drops all questions. The epoch is over, and its members cannot speak for the next one.
     pub fn close(&mut self) {
         (self.is_wanted, self.poll) = (false, None);
+        self.unexecuted.clear();
     }
 
     pub fn on_reply(&mut self, member: ValidatorIndex, began_at: Uptime, height: Height) {
         if let Some(poll) = self.poll.as_mut().filter(|poll| poll.began_at == began_at) {
             poll.heights[member.as_usize()].get_or_insert(height);
+            let mut heights = Vec::from_iter(poll.heights.iter().flatten().copied());
+            poll.needed = (heights.len() >= self.quorum)
+                .then(|| *heights.select_nth_unstable(self.quorum - 1).1);
         }
+    }
+
+    /// Whether a quorum has answered the open poll.
+    pub fn has_quorum(&self) -> bool {
+        self.poll.as_ref().is_some_and(|poll| poll.needed.is_some())
+    }
+
+    /// An honest member has executed this final block, so no earlier one has ended the epoch.
+    pub fn on_executed_elsewhere(&mut self, block: &Arc<Block>, actions: &mut Vec<Action>) {
+        if let Some((needed, began_at)) = self.end_poll(|needed| needed < block.height()) {
+            self.unexecuted.truncate(self.unexecuted.partition_point(|it| it.0 < needed));
+            self.unexecuted.push_back((needed, began_at));
+            actions.push(Action::Report(Event::Covered(began_at, block.clone())));
+        }
+    }
+
+    fn end_poll(&mut self, is_reached: impl Fn(Height) -> bool) -> Option<(Height, Uptime)> {
+        let poll = self.poll.take_if(|poll| poll.needed.is_some_and(is_reached))?;
+        self.next_attempt = poll.began_at + self.gap;
+        Some((poll.needed?, poll.began_at))
     }
 
     pub fn on_question(&mut self, asker: ValidatorIndex, poll: Uptime) {
@@ -131,11 +164,10 @@ impl ReadIndex {
             self.next_reading = now + REPEAT_AFTER;
             actions.push(Action::Sign(Unsigned::Polls(std::mem::take(&mut self.questions))));
         }
-        let is_complete = |poll: &mut Poll| {
-            poll.heights.iter().flatten().filter(|&&it| it <= executed).count() >= self.quorum
-        };
-        let Some(Poll { began_at, .. }) = self.poll.take_if(is_complete) else { return false };
-        self.next_attempt = began_at + self.gap;
+        let newest = self.end_poll(|needed| needed <= executed);
+        let done = self.unexecuted.partition_point(|it| newest.is_some() || it.0 <= executed);
+        let earlier = self.unexecuted.drain(..done).next_back();
+        let Some((_, began_at)) = newest.or(earlier) else { return false };
         actions.push(Action::Report(Event::Current(began_at)));
         true
     }
@@ -143,7 +175,7 @@ impl ReadIndex {
     fn ask(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         let poll = self.poll.get_or_insert_with(|| {
             self.is_wanted = false;
-            Poll { began_at: now, heights: vec![None; self.size] }
+            Poll { began_at: now, heights: vec![None; self.size], needed: None }
         });
         if poll.heights.get(self.me.as_usize()) == Some(&None) {
             self.questions.insert(self.me, poll.began_at);
@@ -196,6 +228,24 @@ mod tests {
         }
         assert_eq!(confirmed(&mut index, START_UPTIME, 7), Some(START_UPTIME));
         assert_eq!(index.next_wake(), Uptime::NEVER);
+    }
+
+    /// The block that a quorum has named may be the epoch's last, and the next epoch may have acked more.
+    #[test]
+    fn c9_a_block_that_others_have_executed_covers_a_poll_only_beyond_its_height() {
+        let (network, mut index, mut actions) = (TestNetwork::new(4), polling(), Vec::new());
+        (1..3).for_each(|it| index.on_reply(ValidatorIndex(it), START_UPTIME, Height(7)));
+        let mut parent = network.committee.root();
+        while actions.is_empty() {
+            let block = network.block(parent, tidewater_testkit::START, &[]);
+            parent = block.reference();
+            index.on_executed_elsewhere(&block, &mut actions);
+        }
+        assert_eq!(parent.height, Height(8));
+        assert!(matches!(actions[..], [Action::Report(Event::Covered(START_UPTIME, _))]));
+        assert_eq!(index.next_wake(), Uptime::NEVER, "the next poll need not wait for execution");
+        let current = [6, 7, 8].map(|executed| confirmed(&mut index, START_UPTIME, executed));
+        assert_eq!(current, [None, Some(START_UPTIME), None]);
     }
 
     #[test]

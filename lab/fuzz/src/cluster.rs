@@ -163,6 +163,7 @@ impl Cluster {
                     ticket: 0,
                     client: ClientId(0),
                     arrived_at: Uptime::NEVER,
+                    checked_in: NETWORK.committee.epoch(),
                     transfers,
                 },
             ));

@@ -19,6 +19,7 @@ const PATIENCE: Duration = Duration::from_millis(20);
 
 pub struct Running {
     pub address: SocketAddr,
+    pub admin_address: SocketAddr,
     pub genesis: Genesis,
     _node: Mutex<Node>,
     pub folder: TempDir,
@@ -41,7 +42,8 @@ pub static RUNNING: LazyLock<Running> = LazyLock::new(|| {
     let config = NodeConfig::read(&Network::config_path(folder.path(), ValidatorIndex(0)));
     let config = config.expect("it was just written");
     let node = Node::start(&config, Hooks::default()).expect("the validator starts");
-    Running { address: config.api.listen, genesis: network.genesis, _node: node.into(), folder }
+    let (address, admin_address) = (config.api.listen, config.admin.listen);
+    Running { address, admin_address, genesis: network.genesis, _node: node.into(), folder }
 });
 
 /// The start of the answer to `request`, if it comes in time. It must not be status 500, and

@@ -66,6 +66,11 @@ fn client_port() {
 }
 
 #[test]
+fn admin_port() {
+    fuzz("admin-port", 600);
+}
+
+#[test]
 fn documents() {
     fuzz("documents", 5_000);
 }

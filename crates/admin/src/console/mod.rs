@@ -68,11 +68,8 @@ pub(crate) fn routes(reports: Arc<dyn Reports>, login: Arc<Login>) -> Router {
 }
 
 async fn protect(response: Response) -> impl IntoResponse {
-    let headers = [
-        (header::CONTENT_SECURITY_POLICY, POLICY),
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-        (header::CACHE_CONTROL, "no-store"),
-    ];
+    let headers =
+        [(header::CONTENT_SECURITY_POLICY, POLICY), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
     (headers, response)
 }
 

@@ -23,6 +23,7 @@ use super::{Call, Gate, Holding};
 use crate::connections::Connection;
 use crate::error::CallError;
 use crate::permission::{Openness, Permission};
+use crate::server::uncached;
 use crate::service::{Lists, Service};
 use crate::{Backend, grpc, grpc_tools, http, oversized};
 
@@ -113,6 +114,7 @@ impl Door {
         let request = Request::from_parts(head, body);
         let Ok(mut response) = self.routes.clone().oneshot(request).await;
         drop_long_error_text(response.headers_mut());
+        let response = uncached(response);
         // A gRPC call that fails outright has its status in its head.
         if response.status().is_success() && !response.headers().contains_key("grpc-status") {
             unserved.0 = None;
@@ -135,7 +137,7 @@ impl Drop for Unserved<'_> {
 fn refusal(head: &Parts, error: CallError) -> Response {
     match is_grpc(head) {
         true => tonic::Status::from(error).into_http(),
-        false => error.into_response(),
+        false => uncached(error.into_response()),
     }
 }
 

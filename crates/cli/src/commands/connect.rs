@@ -47,7 +47,7 @@ pub struct Connect {
     /// Read only this last stretch of time of the books, such as `35d`. An older key is then paid again
     /// if the outbox lacks it. It does not apply to a database with an earlier release's payments [default: all].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = tidewater_protocol::parse_duration)]
     horizon: Option<Duration>,
     /// A sqlite: or postgres: URL. Several connectors may share a PostgreSQL database.
     #[arg(long, env = "TIDEWATER_DATABASE", value_name = "URL", hide_env_values = true)]
@@ -114,7 +114,7 @@ pub struct Connect {
     #[arg(long, requires = "key")]
     release_expired_holds: bool,
     /// Delete movements that are older than this, such as `400d` [default: keep all].
-    #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "AGE", value_parser = tidewater_protocol::parse_duration)]
     keep: Option<Duration>,
     #[command(flatten)]
     connection: Connection,

@@ -23,7 +23,7 @@ pub struct Directory {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// How long it is valid. The most is a year.
-    #[arg(long, default_value = "30d", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30d", value_name = "TIME", value_parser = tidewater_protocol::parse_duration)]
     valid_for: Duration,
     #[command(flatten)]
     genesis: GenesisFile,

@@ -24,7 +24,7 @@ pub struct Conditions {
     #[arg(requires = "expires_in")]
     resolver: Option<WalletId>,
     /// How long the hold can be settled, such as 4h or 30d. Afterwards anyone may release it.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = tidewater_protocol::parse_duration)]
     #[arg(requires = "resolver")]
     expires_in: Option<Duration>,
     /// A settlement must show the 32 bytes that have this SHA-256.

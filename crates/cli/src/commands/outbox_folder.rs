@@ -21,7 +21,7 @@ pub struct OutboxOptions {
     /// When the folder first meets the wallet, read only this last stretch of its book, such as `35d`. An
     /// older reference can then be paid again. `pay-file` and `cancel` always read all [default: the whole book].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = tidewater_protocol::parse_duration)]
     horizon: Option<Duration>,
 }
 

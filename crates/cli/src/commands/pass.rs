@@ -24,7 +24,7 @@ pub struct Pass {
     #[arg(long)]
     currency: Option<Currency>,
     /// How long it is valid, such as 12h or 90d. The most is a year.
-    #[arg(long, default_value = "30d", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30d", value_name = "TIME", value_parser = tidewater_protocol::parse_duration)]
     valid_for: Duration,
     /// Bind it to the validator of the member with this governance key, which can then use it nowhere
     /// else. That is for clients such as curl: the SDKs and the command bind passes themselves.

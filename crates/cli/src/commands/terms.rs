@@ -53,7 +53,7 @@ pub struct Terms {
     pub memo: Option<String>,
     /// How long from the start of this command it can take effect, such as `20s`.
     /// Genesis sets the limit, usually a minute.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = tidewater_protocol::parse_duration)]
     valid_for: Option<Duration>,
     #[arg(skip = Some(Instant::now()))]
     began: Option<Instant>,

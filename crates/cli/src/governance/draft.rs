@@ -53,7 +53,7 @@ pub struct Draft {
     #[arg(long)]
     withdraw: bool,
     /// The amendment lapses unless it takes effect within this time.
-    #[arg(long, value_name = "TIME", default_value = "7days", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "7days", value_parser = tidewater_protocol::parse_duration)]
     valid_for: Duration,
     /// Where to write it.
     #[arg(long, value_name = "FILE")]

@@ -55,7 +55,7 @@ async fn place_hold(
     body: Result<Json<NewHold>, JsonRejection>,
 ) -> Result<Json<Payment>, Problem> {
     let Json(NewHold { payment, expires_in, resolver, lock }) = body?;
-    let life = humantime::parse_duration(&expires_in)
+    let life = tidewater_protocol::parse_duration(&expires_in)
         .ok()
         .filter(|it| !it.is_zero() && *it <= HoldTerms::MAX_LIFE);
     let life = life.ok_or_else(|| {

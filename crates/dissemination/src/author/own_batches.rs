@@ -84,9 +84,14 @@ impl OwnBatches {
         self.batches.remove(digest)
     }
 
+    /// Since when the oldest has waited for its proposal or its commit.
+    pub fn waiting_since(&self) -> Option<Uptime> {
+        self.waiting.first().map(|&(since, _)| since)
+    }
+
     /// When the first batch is late (D9).
     pub fn late_at(&self, limits: &Limits) -> Uptime {
-        self.waiting.first().map_or(Uptime::NEVER, |&(since, _)| since + limits.late_after())
+        self.waiting_since().map_or(Uptime::NEVER, |since| since + limits.late_after())
     }
 
     /// The oldest that need a block, as many as a bundle holds. One that is about to expire would

@@ -51,7 +51,7 @@ impl Pushes {
         self.authors[author.as_usize()].reached >= header.not_before
     }
 
-    /// Until when to wait for a batch that we have wanted since `wanted_at`.
+    /// Until when to wait for a batch that we have wanted since `wanted_at`, before asking again.
     ///
     /// An author pushes in order. While its older batches keep coming, as after a partition, this
     /// one is coming too. Once a later one has come, it never will.
@@ -66,13 +66,16 @@ impl Pushes {
         if author.is_withholding || author.reached >= header.not_before {
             return wanted_at;
         }
-        let expected_at = author.pushed_at + limits.scaled(BACKLOG_GAP) + limits.lateness;
+        // After a pause, the pushes that lay in our sockets look as late as the pause was long.
+        let lateness = limits.lateness.min(limits.horizon);
+        let expected_at = author.pushed_at + limits.scaled(BACKLOG_GAP) + lateness;
         let late_at = wanted_at + limits.scaled(BACKLOG_GAP);
         let is_late = (late_at..expected_at).contains(&step.now);
         let may_wait_long = is_late && self.may_wait_long(step, header.author);
         let longest = if may_wait_long { LONGEST_WAIT_FOR_BACKLOG } else { BACKLOG_GAP };
-        let latest = wanted_at + limits.scaled(longest) + 2 * limits.lateness;
-        expected_at.clamp(wanted_at + limits.scaled(GRACE), latest)
+        let latest = wanted_at + limits.scaled(longest) + 2 * lateness;
+        let due_at = expected_at.clamp(wanted_at + limits.scaled(GRACE), latest);
+        due_at.min(step.now + limits.scaled(BACKLOG_GAP))
     }
 
     fn may_wait_long(&mut self, step: &Step, author: ValidatorIndex) -> bool {

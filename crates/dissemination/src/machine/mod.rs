@@ -62,6 +62,8 @@ pub struct Status {
     pub in_flight_bytes: u64,
     /// Transfers handed to other authors that have not been executed.
     pub handed_off_bytes: u64,
+    /// Since when our oldest uncommitted batch has waited for a block.
+    pub uncommitted_since: Option<Uptime>,
     /// See [`Dissemination::wait`].
     pub wait: Duration,
     /// The window that it gives each author.
@@ -240,6 +242,12 @@ impl Dissemination {
         self.author.unfinished()
     }
 
+    /// Whether a transfer that was checked in another epoch keeps to this one's limits too.
+    pub fn allows(&self, now: Now, transfer: &Transfer) -> bool {
+        transfer.deadline() <= self.committee.latest_deadline(now.ledger)
+            && transfer.check_fields(&self.committee).is_ok()
+    }
+
     /// Queues transfers that must not be refused for lack of room, such as those that were
     /// [unfinished](Self::unfinished) when the epoch before ended (H4). Any that break this epoch's
     /// limits are left out, since peers would take us for a liar.
@@ -249,8 +257,7 @@ impl Dissemination {
         mut transfers: Vec<Verified<Transfer>>,
         out: &mut Vec<Action>,
     ) {
-        let latest = self.committee.latest_deadline(now.ledger);
-        transfers.retain(|it| it.deadline() <= latest && it.check_fields(&self.committee).is_ok());
+        transfers.retain(|it| self.allows(now, it));
         let pending = transfers.into_iter().map(|transfer| {
             let is_governance = transfer.governs();
             Pending {
@@ -378,6 +385,7 @@ impl Dissemination {
             queued_bytes: self.author.queued_bytes(),
             in_flight_bytes: self.author.in_flight_bytes(),
             handed_off_bytes: self.author.hand_off.unexecuted_bytes(),
+            uncommitted_since: self.author.batches.waiting_since(),
             wait: self.wait(),
             window_bytes: self.grant().window_bytes,
             granted_bytes: self.author.grants.window_bytes(),

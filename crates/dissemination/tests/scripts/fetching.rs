@@ -106,6 +106,22 @@ fn d12_authors_that_keep_their_pushes_late_are_not_waited_for_unless_most_do() {
     assert_eq!(trickle(0..6), (10, false));
 }
 
+/// Pushes that lay in the sockets of a paused validator look as late as the pause was long.
+#[test]
+fn d12_a_pause_does_not_make_a_validator_wait_as_long_again() {
+    let mut cluster = Cluster::new(4);
+    for pause in [ms(100), ms(25_000)] {
+        let batches = [0, 1, 2].map(|author| cluster.batch(author, 1));
+        cluster.wait(pause);
+        (0..).zip(batches).for_each(|(from, it)| cluster.deliver(from, 3, Message::Push(it)));
+    }
+    cluster.wait(ms(200));
+    let missing = certify_among(&mut cluster, 0..3, 1).remove(0);
+    cluster.commit();
+    cluster.run(ms(2_500));
+    assert!(cluster.nodes[3].stored.contains_key(&missing.digest()));
+}
+
 #[test]
 fn d12_a_full_window_does_not_hold_up_a_committed_batch() {
     let mut cluster = Cluster::with(4, |limits| limits.author_window_batches = 2);

@@ -251,8 +251,9 @@ impl AdmissionDriver {
             Action::Submit { ticket, .. } if self.clock.fault().is_some() => {
                 self.on_verdict(ticket, Err(Refusal::Behind));
             }
-            Action::Submit { ticket, client, arrived_at, transfers } => {
-                let arrival = Arrival::Transfers { ticket, client, arrived_at, transfers };
+            Action::Submit { ticket, client, arrived_at, checked_in, transfers } => {
+                let arrival =
+                    Arrival::Transfers { ticket, client, arrived_at, checked_in, transfers };
                 self.mailboxes.core.put(|inbox| inbox.push(arrival));
             }
         }

@@ -22,17 +22,15 @@ use tidewater_replica::{
     self as replica, BookOrigin, BookRead, Present, ProvenTransfer, ReadError, Reader,
     UnprovenEntry,
 };
-use tidewater_validator::Input;
 
 use crate::clients::history;
+use crate::clients::present::{self, asks_only_for_the_height, covering_block, nobodys_balance};
 use crate::identity::Seat;
 use crate::parts::Parts;
 
 /// Two seconds in all: several of the validator's requests for signatures.
 const SIGNATURE_POLLS: usize = 100;
 const SIGNATURE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Several round trips to a quorum, or a handover.
-const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 /// A page of a statement, of a book or of records ends after this long, since each record may wait for the archive. A search for
 /// a signpost may take as long again.
 const PAGE_TIME: Duration = Duration::from_secs(2);
@@ -66,18 +64,7 @@ impl Backend for NodeBackend {
     }
 
     async fn confirm_current(&self, as_of: Uptime) -> Result<(), Unavailable> {
-        if !self.0.queries.seems_current() {
-            return Err(Unavailable::Behind);
-        }
-        let mut current_as_of = self.0.current_as_of.subscribe();
-        if *current_as_of.borrow() < as_of {
-            self.0.mailboxes.tell_core(Input::ConfirmCurrent);
-        }
-        let confirmed = current_as_of.wait_for(|current_as_of| *current_as_of >= as_of);
-        match tokio::time::timeout(CONFIRMATION_WAIT, confirmed).await {
-            Ok(Ok(_)) => Ok(()),
-            _ => Err(Unavailable::Behind),
-        }
+        present::confirm(&self.0, as_of).await
     }
 
     async fn unlogged(
@@ -160,15 +147,18 @@ impl Backend for NodeBackend {
         caller: &Caller,
         mut query: BalanceQuery,
     ) -> Result<BalanceAnswer, Unavailable> {
-        if query.height.is_none() {
-            self.confirm_current(self.now()).await?;
-        }
+        let covering = match query.height {
+            None if asks_only_for_the_height(&query) => covering_block(&self.0).await?,
+            None => self.confirm_current(self.now()).await.map(|()| None)?,
+            Some(_) => None,
+        };
         if let Some(until) = query.until {
             query.height = Some(self.closing_height(caller, until).await?);
         }
         self.read(caller, move |reader, seat| {
             let BalanceQuery { wallet, currency, height, next, debits, supply, freeze, .. } = query;
             let (balance, cursor) = match height.zip(next) {
+                _ if let Some(block) = covering => (nobodys_balance(currency, &block), None),
                 _ if freeze => (
                     reader.recently(height, |it, at| it.freeze_status(wallet, currency, at))?,
                     None,

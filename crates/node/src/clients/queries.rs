@@ -27,7 +27,7 @@ pub(crate) struct Progress {
     pub(crate) is_shunned: bool,
     /// By index.
     pub(crate) members: Arc<[Standing]>,
-    is_member: bool,
+    pub(crate) is_member: bool,
     published: Instant,
 }
 
@@ -78,12 +78,16 @@ impl Queries {
         Self { reader, progress, is_alone, unwitnessed_at, clock, mailboxes, runtime }
     }
 
-    /// The status runs out by itself, so that a core that has paused or hangs vouches for nothing.
-    pub(crate) fn is_caught_up(&self) -> bool {
+    /// Whether fresh commits come, however far its executor lags. The status runs out by itself, so
+    /// that a core that has paused or hangs vouches for nothing.
+    pub(crate) fn hears_commits(&self) -> bool {
         let (now, fault) = (self.clock.now().uptime, self.clock.fault());
         let status = &self.progress.borrow().status;
-        let is_well = fault.is_none() && !status.is_stopping();
-        status.readiness.is_caught_up() && now < status.silent_from && is_well
+        now < status.silent_from && fault.is_none() && !status.is_stopping()
+    }
+
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.hears_commits() && self.progress.borrow().status.readiness.is_caught_up()
     }
 
     /// Whether it has caught up as a member. A guest only polls for commits, and is always late.

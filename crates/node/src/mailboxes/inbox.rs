@@ -32,6 +32,7 @@ pub(crate) enum Arrival {
         ticket: u64,
         client: ClientId,
         arrived_at: Uptime,
+        checked_in: Epoch,
         transfers: Vec<(TransferId, Verified<Transfer>)>,
     },
 }

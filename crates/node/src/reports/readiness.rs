@@ -1,10 +1,15 @@
 //! Why clients should not be sent here. `/ready` and the console say the same.
 
+use std::time::Duration;
+
 use tidewater_history::Replay;
 use tidewater_validator::Hindrance;
 
 use crate::parts::Parts;
 use crate::threads::TooOld;
+
+/// A validator whose clients have got nothing for this long is not ready, whatever the cause (P6).
+const LONGEST_DELAY: Duration = Duration::from_secs(10);
 
 /// Tools that replace one machine after another wait until there is none, so a wiped validator has
 /// one until it is a copy of the history again.
@@ -23,6 +28,10 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
     let (hindrance, is_stuck) = (progress.status.hindrance, progress.is_stuck());
     let (awaited, is_shunned) = (progress.status.ordering.awaited.clone(), progress.is_shunned);
     let awaits_only_blocks = progress.status.ordering.awaits_only_blocks;
+    let has_lasted =
+        |since: Option<_>| since.is_some_and(|it| it + LONGEST_DELAY < parts.clock.now().uptime);
+    let is_refusing = has_lasted(progress.status.refusing_since);
+    let is_passed_over = has_lasted(progress.status.dissemination.uncommitted_since);
     drop(progress);
     let obstacle = match hindrance {
         Some(Hindrance::Stopping) => "stopping",
@@ -59,6 +68,8 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
         _ if !parts.queries.is_caught_up() => "behind",
         _ if !seat.is_member() => "following",
         Some(Hindrance::SignerAway) => "signer: it has not answered yet",
+        None if is_refusing => "behind: it is slower than most members, and turns clients away",
+        None if is_passed_over => "passed over: blocks come, but without its batches",
         None if parts.queries.reader.is_refilling() => "refilling",
         None => return None,
     };

@@ -247,11 +247,14 @@ impl<'a> Core<'a> {
             Arrival::Message { from, message, credit, .. } => {
                 self.step(Input::Message { from, message }, Some(Arc::new(credit)));
             }
-            Arrival::Transfers { ticket, client, arrived_at, transfers } => {
+            Arrival::Transfers { ticket, client, arrived_at, checked_in, transfers } => {
                 let now = self.parts.clock.now().uptime;
                 self.parts.metrics.observe_stage(Stage::Door, now.since(arrived_at));
                 self.tracer.on_submitted(now, now.since(arrived_at), &transfers[0].1);
-                self.step(Input::Submit { ticket, client, arrived_at, transfers }, None);
+                self.step(
+                    Input::Submit { ticket, client, arrived_at, checked_in, transfers },
+                    None,
+                );
             }
         }
     }
@@ -351,6 +354,9 @@ impl<'a> Core<'a> {
             Event::Current(as_of) => {
                 self.parts.current_as_of.send_replace(as_of);
                 self.parts.admission.on_current(as_of, self.seat.committee.epoch());
+            }
+            Event::Covered(as_of, block) => {
+                self.parts.covered_as_of.send_replace(Some((as_of, *block.header())));
             }
             Event::ReviewWanted(ticket) => self.parts.queries.reader.want_review(ticket),
             Event::Evidence(evidence) => self.parts.evidence.add(*evidence),

@@ -2,13 +2,15 @@
 
 use std::io::Read;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::time::{Duration, SystemTime};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::time::{Duration, Instant, SystemTime};
 use std::{slice, thread};
 
 use tidewater_client::{Answer, Lookup, Reason};
 use tidewater_node::Hooks;
-use tidewater_protocol::{Height, Now, Timestamp, Transfer, TransferOrder, Uptime, WalletKey};
+use tidewater_protocol::{
+    Currency, Height, Now, Timestamp, Transfer, TransferOrder, Uptime, WalletKey,
+};
 use tidewater_validator::{Action, Event, Input, Machine, Message, Status};
 
 use crate::harness::{Testnet, get, payer, request, response_on, wait_until};
@@ -109,6 +111,47 @@ fn c9_a_validator_that_has_yet_to_notice_its_lag_denies_nothing_that_was_acked()
         scope.spawn(|| assert_eq!(testnet.pay(3, &acked).err(), Some(Reason::Behind)));
         let lookup = testnet.ask(3, async |it| it.transfer(acked.id()).await.unwrap());
         assert_eq!(lookup, Lookup::Behind);
+    });
+}
+
+/// A member puts execution off (D22) or catches up, and a crash makes every quorum need it.
+#[test]
+fn c9_balances_are_confirmed_with_f_down_while_a_member_does_not_execute() {
+    let is_execution = |action: &Action| matches!(action, Action::Execute(_));
+    let (mut testnet, _) = with_defect(4, Defect::Omits(is_execution));
+    testnet.stop(2);
+    let (testnet, is_over) = (&testnet, AtomicBool::new(false));
+    let confirm =
+        || testnet.with_client(async |it| it.confirmed_balance(payer().id(), Currency::USD).await);
+    let acked = AtomicU64::new(0);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let give_up_at = Instant::now() + Duration::from_secs(150);
+            while !is_over.load(SeqCst) && Instant::now() < give_up_at {
+                if let Ok(receipt) = testnet.pay(0, &testnet.transfer()) {
+                    acked.store(receipt.results.statement.height.0, SeqCst);
+                }
+            }
+        });
+        wait_until("it lags by seconds", || testnet.admin(3, "/ready").1.starts_with("behind"));
+        wait_until("a balance is confirmed", || {
+            let acked = Height(acked.load(SeqCst));
+            confirm().inspect(|it| assert!(acked <= it.statement.height)).is_ok()
+        });
+        is_over.store(true, SeqCst);
+    });
+    let own = format!("/v1/wallets/{}/USD/balance", payer().id());
+    assert_eq!(get(testnet.configs[3].api.listen, &own).0, 503, "it has no present state to give");
+}
+
+#[test]
+fn c11_a_validator_whose_batches_are_passed_over_is_not_ready() {
+    let is_own_batch =
+        |action: &Action| matches!(action, Action::Send { message: Message::Dissemination(_), .. });
+    let (testnet, _) = with_defect(4, Defect::Omits(is_own_batch));
+    wait_until("it says so", || {
+        post(&testnet, 3, &testnet.transfer(), 100);
+        testnet.admin(3, "/ready").1.starts_with("passed over")
     });
 }
 

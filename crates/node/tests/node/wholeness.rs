@@ -40,7 +40,8 @@ fn w15_whole_says_since_when_all_was_read_and_a_caller_can_ask_for_less() {
     std::thread::sleep(Duration::from_secs(3));
     let (code, answer) = testnet.admin(0, "/whole?within=2");
     assert!(code == 503 && answer.starts_with("unread: "), "{answer}");
-    for wrong in ["within=soon", "within=-1", "within=", "witin=5"] {
+    let overflowing = "within=18446744073709551615s1000000000ns";
+    for wrong in ["within=soon", "within=-1", "within=", "witin=5", overflowing] {
         assert_eq!(testnet.admin(0, &format!("/whole?{wrong}")).0, 400, "{wrong}");
     }
 }

@@ -181,6 +181,11 @@ impl Chain {
         self.unexecuted.iter().map(|waiting| &waiting.block)
     }
 
+    pub fn unexecuted_at(&self, height: Height) -> Option<&Arc<Block>> {
+        let place = height.0.checked_sub(self.executed.height.next().0)?;
+        self.unexecuted.get(usize::try_from(place).ok()?).map(|waiting| &waiting.block)
+    }
+
     /// The block with this name, if it is the last executed one or a later one.
     pub fn find(&self, digest: BlockDigest) -> Option<&Arc<Block>> {
         self.executed_block.iter().chain(self.unexecuted()).find(|it| it.digest() == digest)

@@ -12,6 +12,7 @@
 //! A block that lies under a seal or a handover needs no signatures, and gets no more (H8).
 
 mod collector;
+mod frontier;
 mod race;
 mod server;
 mod shares;
@@ -23,6 +24,7 @@ use tidewater_protocol::{
 };
 
 pub(crate) use collector::Collector;
+pub(crate) use frontier::Frontier;
 pub(crate) use server::{ResultsAnswer, Server};
 
 /// The most blocks that one message is about.

@@ -20,14 +20,17 @@ pub(crate) struct Race {
     own: Height,
     /// Blocks that we have not executed, and when most validators had said that they have.
     lost_at: BTreeMap<Height, Uptime>,
-    max_lead: Duration,
+    pub max_lead: Duration,
+    /// When our executor last waited for a batch, if it has stopped waiting.
+    waited_until: Uptime,
 }
 
 impl Race {
     pub fn new(committee: &Committee, own: Height) -> Self {
         let factor = committee.parameters().timeout_factor();
         let (members, lost_at) = (vec![own; committee.size()], BTreeMap::new());
-        Self { members, own, lost_at, max_lead: MAX_LEAD.mul_f64((factor / 2.0).max(1.0)) }
+        let max_lead = MAX_LEAD.mul_f64((factor / 2.0).max(1.0));
+        Self { members, own, lost_at, max_lead, waited_until: Uptime(0) }
     }
 
     pub(super) fn on_share(&mut self, now: Uptime, member: ValidatorIndex, height: Height) {
@@ -53,5 +56,15 @@ impl Race {
 
     pub fn is_outrun(&self, now: Uptime) -> bool {
         self.lost_at.values().next().is_some_and(|&since| now.since(since) > self.max_lead)
+    }
+
+    pub fn set_lacks_batch(&mut self, now: Uptime, lacks_batch: bool) {
+        self.waited_until = if lacks_batch { Uptime::NEVER } else { self.waited_until.min(now) };
+    }
+
+    /// Whether it is outrun although it has had the batches for that long. Any author can make a
+    /// chosen validator wait for one.
+    pub fn is_slower_than_most(&self, now: Uptime) -> bool {
+        self.is_outrun(now) && now.since(self.waited_until) > self.max_lead
     }
 }

@@ -145,6 +145,21 @@ fn a_validator_is_outrun_only_by_a_majority_and_only_until_it_executes() {
     assert!(!script.collector.race.is_outrun(later));
 }
 
+/// A liar can push each batch late to one chosen validator.
+#[test]
+fn c5_a_wait_for_a_batch_does_not_make_a_validator_slower_than_most() {
+    let (mut script, at) =
+        (Script::new(), |ms| START_UPTIME + std::time::Duration::from_millis(ms));
+    (1..5).for_each(|peer| script.hears(peer, script.signed(peer, TRUE)));
+    let race = &mut script.collector.race;
+    race.set_lacks_batch(at(0), true);
+    assert!(race.is_outrun(at(500)) && !race.is_slower_than_most(at(500)));
+    for (ms, is_slower) in [(500, false), (700, false), (701, true)] {
+        race.set_lacks_batch(at(ms), false);
+        assert_eq!(race.is_slower_than_most(at(ms)), is_slower, "{ms}");
+    }
+}
+
 #[test]
 fn forged_and_borrowed_shares_do_not_count() {
     let mut script = Script::new();

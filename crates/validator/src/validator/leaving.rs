@@ -13,9 +13,9 @@ use super::Validator;
 use crate::handover::Departure;
 use crate::{Action, Carryover, Event, Input, Refusal, Unsigned};
 
-/// When a client that is refused during a handover should try again: about the time of two syncs
+/// A client that is refused during a handover should try again after about the time of two syncs
 /// and of starting the next validator.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+pub(super) const HANDING_OVER: Refusal = Refusal::Busy { retry_after: Duration::from_millis(100) };
 
 impl Validator {
     /// Takes the verified handovers that follow our epoch, if there are any.
@@ -34,7 +34,7 @@ impl Validator {
     ) {
         match input {
             Input::Submit { ticket, .. } => {
-                let verdict = Err(Refusal::Busy { retry_after: RETRY_AFTER });
+                let verdict = Err(HANDING_OVER);
                 actions.push(Action::Report(Event::Admission { ticket, verdict }));
             }
             Input::Signed(it @ Unsigned::Handover(_), own) => self.on_signed(it, own, actions),

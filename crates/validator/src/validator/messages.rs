@@ -140,6 +140,10 @@ impl Validator {
                 self.on_ended_blocks(&blocks, actions);
             }
             Message::Results(ResultsMessage::Shares(shares)) => {
+                shares
+                    .last()
+                    .into_iter()
+                    .for_each(|it| self.frontier.on_share(peer, &it.statement, &self.chain));
                 self.results.on_shares(now, peer, shares, actions);
             }
             Message::Results(ResultsMessage::Certificates(certificates)) => {

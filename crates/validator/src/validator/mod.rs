@@ -50,6 +50,7 @@ pub struct Validator {
     chain_server: catch_up::Server,
     results: results::Collector,
     results_server: results::Server,
+    frontier: results::Frontier,
     seals: seals::Collector,
     joiner: history::Joiner,
     parts: history::PartFetcher,
@@ -60,6 +61,7 @@ pub struct Validator {
     vitals: ReadinessTracker,
     votes: VoteWatch,
     reported_room: Option<(Room, Option<Refusal>)>,
+    refusing_since: Option<Uptime>,
     read_index: ReadIndex,
     witnesses: Witnesses,
     signer: Contact,
@@ -134,6 +136,7 @@ impl Machine for Validator {
             has_given_up_lead: ordering.is_none_or(|it| it.may_leave(self.now.uptime)),
             readiness: self.vitals.readiness(),
             hindrance: self.hindrance(),
+            refusing_since: self.refusing_since,
             voting_peers: self.votes.voters(self.now.uptime),
             silent_from: self.vitals.silent_from(),
             witnessed_until: self.vitals.witnessed_until(),
@@ -151,10 +154,14 @@ impl Machine for Validator {
 impl Validator {
     fn on_input(&mut self, now: Uptime, input: Input, actions: &mut Vec<Action>) {
         match input {
-            Input::Submit { ticket, client, arrived_at, transfers } => {
+            Input::Submit { ticket, client, arrived_at, checked_in, transfers } => {
                 let is_barred =
                     self.dissemination.bars(transfers.iter().map(|it| it.1.needs_books()));
                 let verdict = self.refusal(now).or(is_barred.then_some(Refusal::Behind));
+                // D5: peers would take us for a liar. Its repeat is judged by this epoch's rules.
+                let is_outdated = checked_in != self.committee.epoch()
+                    && !transfers.iter().all(|it| self.dissemination.allows(self.now, &it.1));
+                let verdict = verdict.or(is_outdated.then_some(leaving::HANDING_OVER));
                 let verdict = verdict.map_or(Ok(()), Err);
                 if verdict.is_ok() {
                     let out = &mut self.from_dissemination;
@@ -281,7 +288,7 @@ impl Validator {
     fn refusal(&self, now: Uptime) -> Option<Refusal> {
         let is_unfit = self.ordering.is_none()
             || self.is_stopping
-            || self.results.race.is_outrun(now)
+            || self.results.race.is_slower_than_most(now)
             || self.dissemination.turns_clients_away()
             || self.chain.is_log_stalled(now);
         (self.vitals.readiness().refusal())
@@ -292,6 +299,7 @@ impl Validator {
     /// Tells admission its room, if that has changed (D1).
     fn report_room(&mut self, now: Uptime, actions: &mut Vec<Action>) {
         let (mut room, refusal) = (self.dissemination.room(now), self.refusal(now));
+        self.refusing_since = refusal.map(|_| self.refusing_since.unwrap_or(now));
         if refusal.is_some() {
             // Only repeats can be served, and they take nothing of the queue.
             room.free_bytes = room.reserve_bytes as i64;

@@ -31,6 +31,7 @@ impl Validator {
         // E14: a checkpoint is no help to an executor that only gives way.
         self.joiner.stalled_since.take_if(|_| until.is_some() && !self.chain.lacks_batch());
         self.prove_prefix(actions);
+        self.results.race.set_lacks_batch(now, self.chain.lacks_batch());
         self.dissemination.set_short_of_signers(self.results.is_short_of_signers(now));
         self.dissemination.set_execution_lag(dissemination::ExecutionLag {
             time: self.chain.execution_lag(),
@@ -68,6 +69,12 @@ impl Validator {
         let standing = (self.answer_to_polls().is_some(), self.chain.executed().height);
         if self.handover.is_epoch_over() {
             self.read_index.close();
+        }
+        if self.read_index.has_quorum()
+            && self.chain.execution_lag() > self.results.race.max_lead
+            && let Some(block) = self.frontier.block(&self.chain)
+        {
+            self.read_index.on_executed_elsewhere(block, actions);
         }
         if self.read_index.advance(now, standing, actions) && self.is_guest_without_mark() {
             actions.push(Action::Sign(self.guests_entry()));

@@ -68,6 +68,7 @@ impl Validator {
             results: results::Collector::new(committee.clone(), me, executed.height),
             uplink: Uplink::new(committee.size(), me),
             results_server: results::Server::new(),
+            frontier: results::Frontier::new(&committee),
             seals: seals::Collector::new(committee.clone(), me, restored.sealed.clone()),
             wholeness: history::Wholeness::new(
                 restored.carryover.refill_blocks,
@@ -76,6 +77,7 @@ impl Validator {
             vitals: restored.carryover.vitals.clone(),
             votes: VoteWatch::new(&committee),
             reported_room: None,
+            refusing_since: None,
             read_index: ReadIndex::new(&committee, me),
             witnesses: Witnesses::new(&committee),
             signer: restored.signer,

@@ -1,10 +1,12 @@
 //! What a validator says and signs while it may have forgotten, or lacks the history.
 
-use tidewater_protocol::{BlockDigest, BlockResults, Epoch, Handover};
+use std::time::Duration;
+
+use tidewater_protocol::{BlockDigest, BlockResults, Epoch, Handover, TransferOrder};
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
 use super::*;
-use crate::{Config, Mark, Message, ReadIndexMessage, Restored, Unsigned};
+use crate::{ClientId, Config, Mark, Message, ReadIndexMessage, Restored, Unsigned};
 
 const GUEST: u16 = 4;
 
@@ -96,6 +98,36 @@ fn c9_a_validator_that_is_behind_its_mark_unawares_counts_in_no_poll() {
             _ => {}
         }
     }
+}
+
+/// An amendment can tighten a rule, as by ending seizure, between a check and its submission.
+#[test]
+fn d5_a_transfer_that_only_another_epoch_allowed_is_not_taken() {
+    let network = TestNetwork::new(4);
+    let mut validator = start(0, running(Mark::default()));
+    let block = network.block(network.committee.root(), START, &[]);
+    let tip = crate::chain::Tip { height: block.height(), timestamp: START };
+    validator.vitals.on_committed(START.into(), tip, Duration::from_secs(1));
+    validator.chain = Chain::new(&Restored { executed_timestamp: START, ..Restored::default() });
+    step(&mut validator, Input::Tick);
+    let sound = network.order(1, 5);
+    let orders = [
+        TransferOrder { currency: "XXX".parse().unwrap(), ..sound.clone() },
+        TransferOrder { deadline: START + Duration::from_secs(3_600), ..sound.clone() },
+        sound,
+    ];
+    let verdicts = orders.map(|order| {
+        let transfer = network.sign(0, &order);
+        let transfers = vec![(transfer.id(), Verified::assume(transfer))];
+        let (client, arrived_at, checked_in) = (ClientId(0), START_UPTIME, Epoch(1));
+        let submit = Input::Submit { ticket: 0, client, arrived_at, checked_in, transfers };
+        step(&mut validator, submit).into_iter().find_map(|action| match action {
+            Action::Report(Event::Admission { verdict, .. }) => Some(verdict),
+            _ => None,
+        })
+    });
+    let refused = Some(Err(leaving::HANDING_OVER));
+    assert_eq!(verdicts, [refused, refused, Some(Ok(()))]);
 }
 
 /// A reader may have asked just before the handover.

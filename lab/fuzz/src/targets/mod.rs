@@ -1,5 +1,6 @@
 //! What is fuzzed. Each module says what must hold for it.
 
+mod admin_port;
 mod archive;
 mod checkpoint;
 mod chunk;
@@ -32,13 +33,14 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 20] = [
     Target { name: "peer", examples: peer::examples, run: peer::run },
     Target { name: "proofs", examples: proofs::examples, run: proofs::run },
     Target { name: "signatures", examples: signatures::examples, run: signatures::run },
     Target { name: "orders", examples: orders::examples, run: orders::run },
     Target { name: "grpc", examples: grpc::examples, run: grpc::run },
     Target { name: "client-port", examples: client_port::examples, run: client_port::run },
+    Target { name: "admin-port", examples: admin_port::examples, run: admin_port::run },
     Target { name: "documents", examples: documents::examples, run: documents::run },
     Target { name: "disk", examples: disk::examples, run: disk::run },
     Target { name: "chunk", examples: chunk::examples, run: chunk::run },

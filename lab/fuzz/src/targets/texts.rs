@@ -1,4 +1,4 @@
-//! What people type or edit: ids, addresses, amounts, passes, settings, and saved handovers.
+//! What people type or edit: ids, addresses, amounts, durations, passes, settings, and saved handovers.
 //!
 //! A value that is accepted is written in a way that reads back the same.
 
@@ -24,6 +24,8 @@ pub fn examples() -> Vec<Vec<u8>> {
         Pass::sign(committee.network(), Scope::Wallet(key.id()), START, &key).to_string(),
         super::connector::directory(committee.network(), [([127, 0, 0, 1], 7500).into(); 2]),
         "1250.50".into(),
+        "18446744073709551615s 999999999ns".into(),
+        "1y 2.5h 30ms".into(),
         "cut_weight".into(),
         "confirmed_date = 2027-01-31\nsigner = { address = 'a:1' }\n[archive]\nlocation = 's3://a/b'".into(),
         serde_json::to_string(&SavedHandovers::of(&epochs)).expect("plain data"),
@@ -55,6 +57,7 @@ pub fn run(input: &[u8]) -> bool {
         | reads_back::<WalletId>(text)
         | reads_back::<Currency>(text)
         | reads_back::<Pass>(text)
+        | tidewater_protocol::parse_duration(text).is_ok()
         | text.parse::<Payee>().is_ok()
         | text.parse::<AddedParameter>().is_ok()
         | toml::from_str::<NodeConfig>(text).is_ok()

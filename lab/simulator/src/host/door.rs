@@ -138,11 +138,12 @@ impl Door {
                         world.assign(world.now(), self.host, confirm);
                     }
                     Action::ConfirmCurrent => self.admission.on_behind(),
-                    Action::Submit { ticket, client, arrived_at, transfers } => {
+                    Action::Submit { ticket, client, arrived_at, checked_in, transfers } => {
                         world.profile.on_admitted(now.uptime.since(arrived_at));
                         let ids = transfers.iter().map(|(id, _)| *id);
                         world.meter.copies.on_accepted(self.host.validator, ids);
-                        let submit = Input::Submit { ticket, client, arrived_at, transfers };
+                        let submit =
+                            Input::Submit { ticket, client, arrived_at, checked_in, transfers };
                         world.assign(world.now(), self.host, Task::Tell(epoch, submit.into()));
                     }
                 }

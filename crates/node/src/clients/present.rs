@@ -1,0 +1,62 @@
+//! Waiting for the poll that comes before any word about the present (C9).
+
+use std::time::Duration;
+
+use tidewater_api::{BalanceQuery, Unavailable};
+use tidewater_protocol::{Balance, BlockHeader, Currency, Uptime, WalletId};
+use tidewater_validator::Input;
+
+use crate::parts::Parts;
+
+/// Several round trips to a quorum, or a handover.
+const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+
+/// Succeeds once all that had been acked by `as_of` is executed here.
+pub(super) async fn confirm(parts: &Parts, as_of: Uptime) -> Result<(), Unavailable> {
+    if !parts.queries.seems_current() {
+        return Err(Unavailable::Behind);
+    }
+    in_time(current(parts, as_of)).await
+}
+
+/// Whether this is the first step of a confirmed read, which a client needs from a quorum.
+pub(super) fn asks_only_for_the_height(query: &BalanceQuery) -> bool {
+    let plain = BalanceQuery::latest(WalletId::NOBODY, query.currency);
+    let challenge = query.challenge;
+    *query == BalanceQuery { challenge, signed: challenge.is_some(), ..plain }
+}
+
+/// A block at or above all that has been acked, or `None` if the last executed one is such a block.
+/// With f members down, every quorum has those whose executors lag (D22).
+pub(super) async fn covering_block(parts: &Parts) -> Result<Option<BlockHeader>, Unavailable> {
+    if !(parts.queries.hears_commits() && parts.queries.progress.borrow().is_member) {
+        return Err(Unavailable::Behind);
+    }
+    let (now, mut covered) = (parts.clock.now().uptime, parts.covered_as_of.subscribe());
+    in_time(async {
+        tokio::select! {
+            biased;
+            () = current(parts, now) => None,
+            Ok(it) = covered.wait_for(|it| it.is_some_and(|it| it.0 >= now)) => it.map(|it| it.1),
+        }
+    })
+    .await
+}
+
+/// No order can name that wallet, so its balance needs no execution.
+pub(super) fn nobodys_balance(currency: Currency, block: &BlockHeader) -> Balance {
+    let BlockHeader { height, timestamp, date, .. } = *block;
+    Balance { wallet: WalletId::NOBODY, currency, amount: 0, count: 0, height, timestamp, date }
+}
+
+async fn current(parts: &Parts, as_of: Uptime) {
+    let mut current_as_of = parts.current_as_of.subscribe();
+    if *current_as_of.borrow() < as_of {
+        parts.mailboxes.tell_core(Input::ConfirmCurrent);
+    }
+    current_as_of.wait_for(|it| *it >= as_of).await.expect("the parts hold the sender");
+}
+
+async fn in_time<T>(confirmation: impl Future<Output = T>) -> Result<T, Unavailable> {
+    tokio::time::timeout(CONFIRMATION_WAIT, confirmation).await.or(Err(Unavailable::Behind))
+}
