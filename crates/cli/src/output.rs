@@ -10,6 +10,8 @@ use serde_json::json;
 use tidewater_client::{OutboxError, ReadError};
 use tidewater_protocol::{Outcome, Timestamp};
 
+use crate::commands::currency::Unnamed;
+
 const UNREACHABLE: &str = "too few validators answer; `tidewater status` shows which are up. \
     If all that are known have left, give a present one with --seed";
 
@@ -18,6 +20,7 @@ const UNREACHABLE: &str = "too few validators answer; `tidewater status` shows w
 pub enum Ending {
     Success = 0,
     Error = 1,
+    WrongArguments = 2,
     Rejected = 3,
     Expired = 4,
     Refused = 5,
@@ -96,6 +99,7 @@ impl Output {
             Some(OutboxError::Unchecked(_) | OutboxError::Forbidden(_)) => Ending::Unknown,
             Some(OutboxError::Disk(..) | OutboxError::Upgrading) => Ending::Unknown,
             _ if error.is::<MayBePaid>() => Ending::Unknown,
+            _ if error.is::<Unnamed>() => Ending::WrongArguments,
             _ if matches!(error.downcast_ref(), Some(ReadError::NotKnown(..))) => Ending::Unknown,
             _ => Ending::Error,
         }

@@ -6,7 +6,7 @@ mod sheet;
 
 use anyhow::ensure;
 
-pub use sheet::{Layout, Row};
+pub use sheet::{Layout, NoCurrency, Row};
 
 /// The most faulty rows that an error lists.
 const FAULTS_SHOWN: usize = 20;

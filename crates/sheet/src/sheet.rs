@@ -20,9 +20,9 @@ const COLUMNS: [&str; 5] = ["to", "amount", "reference", "currency", "memo"];
 #[derive(Args, Default)]
 #[command(about = None, long_about = None)]
 pub struct Layout {
-    /// The currency, if the file has no such column [default: USD].
+    /// The currency, if the file has no such column, and the wallet has several.
     #[arg(long)]
-    currency: Option<Currency>,
+    pub currency: Option<Currency>,
     /// What stands before the decimals. It is needed only for an amount such as 1,250.
     #[arg(long, value_name = "MARK")]
     decimal: Option<Mark>,
@@ -30,6 +30,11 @@ pub struct Layout {
     #[arg(long, value_name = "COLUMN", value_delimiter = ',')]
     ignore: Vec<String>,
 }
+
+/// Neither the file nor the layout names a currency.
+#[derive(Debug, thiserror::Error)]
+#[error("it has no column `currency`")]
+pub struct NoCurrency;
 
 /// One payment.
 pub struct Row {
@@ -72,6 +77,10 @@ impl Layout {
             })
             .context("no row names the columns `to`, `amount` and `reference`")?;
         self.check(&header).with_context(|| format!("row {first}"))?;
+        ensure!(
+            self.currency.is_some() || header.names.iter().any(|it| it == "currency"),
+            NoCurrency
+        );
 
         let (mut rows, mut faults) = (Vec::new(), Vec::new());
         let (mut amounts, mut lines) = (Amounts::new(self.decimal), HashMap::new());
@@ -98,7 +107,7 @@ impl Layout {
         Ok(rows)
     }
 
-    /// A misspelled `currency` must not make the file pay in dollars.
+    /// A misspelled `currency` must not pass for a file without that column.
     fn check(&self, Header { names, .. }: &Header) -> anyhow::Result<()> {
         for (place, name) in names.iter().enumerate().filter(|it| !it.1.is_empty()) {
             let is_ignored = self.ignore.iter().any(|it| it.trim().to_lowercase() == *name);
@@ -127,7 +136,7 @@ impl Layout {
         let [to, amount, name, currency, memo] = header.pick(cells)?;
         let payee: Payee = to.parse().map_err(|why| anyhow!("{to:?} is no address: {why}"))?;
         let currency = match currency {
-            "" => self.currency.unwrap_or(Currency::USD),
+            "" => self.currency.expect("the header has been checked"),
             code => code
                 .to_uppercase()
                 .parse()

@@ -8,7 +8,7 @@ use tidewater_client::{AccountStatement, Checkpoint, Client, LogRecord, Statemen
 use tidewater_protocol::{Currency, Height, Timestamp, WalletId};
 
 use super::proof::{self, ProofFile};
-use super::terms;
+use super::{currency, terms};
 use crate::connection::Connection;
 use crate::output::{self, Ending, Output};
 use crate::{dates, describe, wallet_file};
@@ -18,27 +18,28 @@ pub struct Account {
     /// Its key file. With --pass, its address is enough.
     #[arg(value_parser = wallet_file::parse_named)]
     pub wallet: wallet_file::Named,
-    /// An ISO 4217 code.
-    #[arg(long, default_value = "USD")]
-    pub currency: Currency,
+    /// An ISO 4217 code [default: USD, or the network's only one].
+    #[arg(long)]
+    currency: Option<Currency>,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Account {
-    pub async fn client(&self) -> anyhow::Result<Client> {
+    pub async fn open(&self) -> anyhow::Result<(Client, Currency)> {
         let client = self.connection.client().await?;
-        terms::rules(&client, self.currency).await?;
         self.wallet.open_to(&client)?;
-        Ok(client)
+        let currency = currency::to_name(&client, self.currency, self.wallet.id).await?;
+        terms::rules(&client, currency).await?;
+        Ok((client, currency))
     }
 
     async fn show_balance(self, output: Output) -> anyhow::Result<Ending> {
-        let client = self.client().await?;
-        let proof = client.confirmed_balance(self.wallet.id, self.currency).await?;
+        let (client, currency) = self.open().await?;
+        let proof = client.confirmed_balance(self.wallet.id, currency).await?;
         let (balance, signers) = (proof.statement, proof.signers.len());
         let held = client.settings_beside(balance).await?.statement.held;
-        let amount = |it| describe::amount(&client.network().committee(), self.currency, it);
+        let amount = |it| describe::amount(&client.network().committee(), currency, it);
         let (free, height) = (amount(balance.amount), balance.height);
         let mut text = format!("{free} at block {height}, signed by {signers} validators");
         text.extend((held > 0).then(|| format!("\n{} more is on hold", amount(held))));
@@ -68,10 +69,10 @@ impl Balance {
         if at.is_none() && file.proof.is_none() {
             return account.show_balance(output).await;
         }
-        let (client, wallet) = (account.client().await?, account.wallet.id);
+        let ((client, currency), wallet) = (account.open().await?, account.wallet.id);
         let fetch = async || match at {
-            Some(_) if !holds => client.prove_statement(wallet, account.currency, at, at).await,
-            _ => client.prove_balance(wallet, account.currency, at).await,
+            Some(_) if !holds => client.prove_statement(wallet, currency, at, at).await,
+            _ => client.prove_balance(wallet, currency, at).await,
         };
         proof::show(file.make(&client, fetch).await?, false, &client.network().committee(), output)
     }
@@ -96,8 +97,7 @@ pub struct Statement {
 
 impl Statement {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (client, Account { wallet, currency, .. }) =
-            (self.account.client().await?, self.account);
+        let ((client, currency), wallet) = (self.account.open().await?, self.account.wallet);
         if self.file.proof.is_some() {
             let fetch =
                 async || client.prove_statement(wallet.id, currency, self.since, self.until).await;
@@ -179,8 +179,7 @@ pub struct Follow {
 
 impl Follow {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (client, Account { wallet, currency, .. }) =
-            (self.account.client().await?, self.account);
+        let ((client, currency), wallet) = (self.account.open().await?, self.account.wallet);
         let rules = client.currency(currency).await?;
         let show = |records: &[LogRecord], latest: tidewater_protocol::Balance| {
             let since = records.iter().map(|record| record.date()).fold(latest.date(), Ord::min);

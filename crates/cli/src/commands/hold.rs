@@ -69,9 +69,9 @@ pub struct Hold {
     /// The most that it can pay, such as 10.50.
     #[arg(long)]
     amount: String,
-    /// An ISO 4217 code.
-    #[arg(long, default_value = "USD")]
-    currency: Currency,
+    /// An ISO 4217 code. It is needed if the wallet has several currencies.
+    #[arg(long)]
+    currency: Option<Currency>,
     #[command(flatten)]
     conditions: Conditions,
     #[command(flatten)]
@@ -85,8 +85,9 @@ impl Hold {
         let client = self.approvers.connection.client().await?;
         let payer = wallet_file::read(&self.from)?;
         self.terms.doubting(client.read_with(payer.wallet, &payer.key))?;
-        let amount = terms::parse_amount(&client, self.currency, &self.amount).await?;
-        let leg = Leg { from: payer.wallet, to: self.to, currency: self.currency, amount };
+        let currency = self.terms.currency(&client, self.currency, payer.wallet).await?;
+        let amount = terms::parse_amount(&client, currency, &self.amount).await?;
+        let leg = Leg { from: payer.wallet, to: self.to, currency, amount };
         let terms =
             self.conditions.terms(&[leg], &client).await?.expect("they are required").into();
         let order = client.order_for(vec![payer.signatory()], Action::Hold { terms }).await;

@@ -24,8 +24,7 @@ pub struct Holds {
 
 impl Holds {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let client = self.account.client().await?;
-        let (wallet, currency) = (self.account.wallet.id, self.account.currency);
+        let ((client, currency), wallet) = (self.account.open().await?, self.account.wallet.id);
         let balance = client.confirmed_balance(wallet, currency).await?.statement;
         let held = client.settings_beside(balance).await?.statement.held;
         let month_ago = balance.date() - HoldTerms::MAX_LIFE - Duration::from_hours(24);

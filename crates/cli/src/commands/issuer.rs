@@ -3,8 +3,9 @@
 use anyhow::ensure;
 use clap::Args;
 use tidewater_client::Client;
-use tidewater_protocol::WalletId;
+use tidewater_protocol::{Currency, WalletId};
 
+use super::currency;
 use super::terms::{self, Terms};
 use super::wallet::Signing;
 use crate::output::{Ending, Output};
@@ -21,18 +22,18 @@ pub struct Subject {
 
 impl Subject {
     pub async fn run(self, frozen: bool, output: Output) -> anyhow::Result<Ending> {
-        let ((client, issuer), Signing { currency, approvers, .. }) =
-            (self.open().await?, self.issuer);
+        let ((client, issuer, currency), approvers) = (self.open().await?, self.issuer.approvers);
         let order = client.freeze(issuer.signatory(), self.wallet, currency, frozen).await?;
         approvers.give(&client, order, &Terms::default(), (&issuer, None), output).await
     }
 
-    async fn open(&self) -> anyhow::Result<(Client, KeyFile)> {
+    async fn open(&self) -> anyhow::Result<(Client, KeyFile, Currency)> {
         let ((client, issuer), Signing { key, currency, .. }) =
             (self.issuer.open().await?, &self.issuer);
-        let is_issuer = terms::rules(&client, *currency).await?.issuer == issuer.wallet;
+        let currency = currency::issued_by(&client, *currency, issuer.wallet)?;
+        let is_issuer = terms::rules(&client, currency).await?.issuer == issuer.wallet;
         ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());
-        Ok((client, issuer))
+        Ok((client, issuer, currency))
     }
 }
 
@@ -49,8 +50,8 @@ pub struct Seize {
 
 impl Seize {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (client, issuer) = self.subject.open().await?;
-        let Subject { wallet, issuer: Signing { currency, approvers, .. } } = self.subject;
+        let (client, issuer, currency) = self.subject.open().await?;
+        let Subject { wallet, issuer: Signing { approvers, .. } } = self.subject;
         let amount = terms::parse_amount(&client, currency, &self.amount).await?;
         let order = client.seize(issuer.signatory(), wallet, currency, amount).await;
         approvers.give(&client, order, &self.terms, (&issuer, None), output).await

@@ -6,6 +6,7 @@ pub mod audit;
 pub mod cancel;
 pub mod connect;
 pub mod credential;
+pub mod currency;
 pub mod directory;
 pub mod evidence;
 pub mod hold;

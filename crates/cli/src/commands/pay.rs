@@ -27,9 +27,9 @@ pub struct Send {
     /// How much, such as 10.50.
     #[arg(long)]
     amount: String,
-    /// An ISO 4217 code.
-    #[arg(long, default_value = "USD")]
-    currency: Currency,
+    /// An ISO 4217 code. It is needed if the wallet has several currencies.
+    #[arg(long)]
+    currency: Option<Currency>,
     #[command(flatten)]
     terms: Terms,
     /// Save the signed transfer before sending it, for `submit` after a crash.
@@ -47,8 +47,9 @@ impl Send {
         let approvers @ Approvers { connection, keep, .. } = &self.approvers;
         let (client, sender) = (connection.client().await?, wallet_file::read(&self.from)?);
         self.terms.doubting(client.read_with(sender.wallet, &sender.key))?;
-        let amount = terms::parse_amount(&client, self.currency, &self.amount).await?;
-        let legs = vec![Leg { from: sender.wallet, to: self.to, currency: self.currency, amount }];
+        let currency = self.terms.currency(&client, self.currency, sender.wallet).await?;
+        let amount = terms::parse_amount(&client, currency, &self.amount).await?;
+        let legs = vec![Leg { from: sender.wallet, to: self.to, currency, amount }];
         let order = client.order_for(vec![sender.signatory()], Action::Pay { legs }).await;
         if self.save.is_none() && !self.sign_only {
             return approvers.give(&client, order, &self.terms, (&sender, None), output).await;

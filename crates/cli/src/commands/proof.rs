@@ -57,9 +57,9 @@ impl ProofFile {
 
 #[derive(Args)]
 pub struct Supply {
-    /// An ISO 4217 code.
-    #[arg(long, default_value = "USD")]
-    currency: Currency,
+    /// An ISO 4217 code [default: USD, or the network's only one].
+    #[arg(long)]
+    currency: Option<Currency>,
     /// Just before this moment. For the end of January, give 2027-02-01 [default: now].
     #[arg(long, value_name = "DATE", value_parser = dates::parse)]
     at: Option<Timestamp>,
@@ -72,7 +72,8 @@ pub struct Supply {
 impl Supply {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let client = self.connection.client().await?;
-        let fetch = async || client.prove_supply(self.currency, self.at).await;
+        let currency = self.currency.unwrap_or(super::currency::usual(&client));
+        let fetch = async || client.prove_supply(currency, self.at).await;
         show(self.file.make(&client, fetch).await?, false, &client.network().committee(), output)
     }
 }

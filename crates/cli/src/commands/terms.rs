@@ -12,6 +12,7 @@ use tidewater_client::{
 };
 use tidewater_protocol::{
     Action, Currency, CurrencyRules, Order, Receipt, Reference, Transfer, TransferError, Verified,
+    WalletId,
 };
 
 use super::outbox_folder::OutboxOptions;
@@ -79,6 +80,21 @@ impl Terms {
     /// With a reference, a failure does not mean that nothing was paid.
     pub fn doubting(&self, result: Result<(), SignError>) -> anyhow::Result<()> {
         if self.reference.is_some() { result.context(MayBePaid) } else { Ok(result?) }
+    }
+
+    /// The currency in which the wallet's money is to move.
+    pub async fn currency(
+        &self,
+        client: &Client,
+        named: Option<Currency>,
+        wallet: WalletId,
+    ) -> anyhow::Result<Currency> {
+        match super::currency::to_move(client, named, wallet).await {
+            Err(error) if self.reference.is_some() && error.is::<ReadError>() => {
+                Err(error.context(MayBePaid))
+            }
+            currency => currency,
+        }
     }
 
     /// `None` without a reference, since a random one never comes again.

@@ -11,6 +11,7 @@ use tidewater_protocol::{Action, Currency, Leg, Outcome, PublicKey, Reference, S
 
 use super::account::Account;
 use super::approvers::Approvers;
+use super::currency;
 use super::issuer::{Seize, Subject};
 use super::outbox_folder::OutboxOptions;
 use super::policy::SetPolicy;
@@ -110,8 +111,7 @@ fn show(file: &KeyFile, output: Output) -> anyhow::Result<Ending> {
 }
 
 async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
-    let client = account.client().await?;
-    let (wallet, currency) = (account.wallet.id, account.currency);
+    let ((client, currency), wallet) = (account.open().await?, account.wallet.id);
     let proof = client.confirmed_settings(wallet, currency).await;
     if matches!(proof, Err(tidewater_client::ReadError::Forbidden(_)))
         && let Ok(status) = client.freeze_status(wallet, currency).await
@@ -159,9 +159,10 @@ pub struct Signing {
     /// The key file that gives the order.
     #[arg(long, value_name = "FILE")]
     pub key: PathBuf,
-    /// The account's currency. A wallet's first change locks a reserve in it.
-    #[arg(long, default_value = "USD")]
-    pub currency: Currency,
+    /// The account's currency. A wallet's first change locks a reserve in it [default: USD, or the
+    /// network's only one].
+    #[arg(long)]
+    pub currency: Option<Currency>,
     #[command(flatten)]
     pub approvers: Approvers,
 }
@@ -174,7 +175,8 @@ impl Signing {
         output: Output,
     ) -> anyhow::Result<Ending> {
         let (client, owner) = self.open().await?;
-        let order = client.change(owner.signatory(), self.currency, setting).await?;
+        let currency = currency::to_name(&client, self.currency, owner.wallet).await?;
+        let order = client.change(owner.signatory(), currency, setting).await?;
         self.approvers.give(&client, order, &Terms::default(), (&owner, new), output).await
     }
 
@@ -198,7 +200,8 @@ pub struct NewKey {
 impl NewKey {
     async fn run(self, role: fn(PublicKey) -> Setting, output: Output) -> anyhow::Result<Ending> {
         let (client, KeyFile { wallet, .. }) = self.owner.open().await?;
-        let now = client.confirmed_settings(wallet, self.owner.currency).await?;
+        let currency = self.owner.currency.unwrap_or(currency::usual(&client));
+        let now = client.confirmed_settings(wallet, currency).await?;
         ensure!(
             now.statement.policy.is_none(),
             "it has a policy; list its keys with `wallet policy`"
@@ -218,9 +221,9 @@ pub struct Open {
     /// How much, such as 15.00. Two reserves of it stay locked.
     #[arg(long)]
     amount: String,
-    /// An ISO 4217 code.
-    #[arg(long, default_value = "USD")]
-    currency: Currency,
+    /// An ISO 4217 code. It is needed if the wallet has several currencies.
+    #[arg(long)]
+    currency: Option<Currency>,
     #[command(flatten)]
     outbox: OutboxOptions,
     #[command(flatten)]
@@ -229,12 +232,13 @@ pub struct Open {
 
 impl Open {
     async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let (client, currency) = (self.connection.client().await?, self.currency);
+        let (client, funder) = (self.connection.client().await?, wallet_file::read(&self.from)?);
+        client.read_with(funder.wallet, &funder.key)?;
+        let currency = currency::to_move(&client, self.currency, funder.wallet).await?;
         let amount = terms::parse_amount(&client, currency, &self.amount).await?;
         let least = terms::rules(&client, currency).await?.reserve.saturating_mul(2);
         let needed = describe::amount(&client.network().committee(), currency, least);
         ensure!(amount >= least, "a wallet with a recovery key needs at least {needed}");
-        let funder = wallet_file::read(&self.from)?;
         let owner = wallet_file::read_or_create(&self.file, None)?;
         let recovery_path = self.file.with_extension("recovery");
         let name = recovery_path.display();
@@ -284,7 +288,6 @@ impl Open {
     /// A rejection uses up its reference. So each run goes through the same references in turn, past
     /// those that earlier runs have lost.
     async fn fund(&self, client: &Client, funder: &KeyFile, leg: Leg) -> anyhow::Result<Verdict> {
-        client.read_with(funder.wallet, &funder.key)?;
         let (outbox, mut name) =
             (self.outbox.open(client, &self.connection), format!("open {}", leg.to));
         loop {

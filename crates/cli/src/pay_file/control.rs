@@ -37,8 +37,12 @@ impl Control {
         committee: &Committee,
     ) -> anyhow::Result<()> {
         let Some(count) = self.count else { return Ok(()) };
-        let mut given = self.totals(rows, committee)?;
-        given.retain(|_, it| *it > 0);
+        let given = self.totals(rows, committee)?;
+        ensure!(
+            count == 0 || !unpaid.is_empty(),
+            "every row of this file has been sent before, so it is not the one that --count and \
+            --total describe. For the outcomes of its rows, leave those out"
+        );
         ensure!(
             count == unpaid.len(),
             "the file does not have {count} unpaid rows. If a spreadsheet has changed references, \
@@ -48,6 +52,26 @@ impl Control {
             given == totals(unpaid.iter().copied())?,
             "the unpaid rows do not add up to --total. Compare the file with the one that was \
             made, and look for a separator in a cell without quotes"
+        );
+        Ok(())
+    }
+
+    /// The same for a run that has begun. The figures may be those of the whole file, or of one of the `parts`.
+    pub fn check_again(
+        &self,
+        rows: &[Row],
+        parts: [&[&Row]; 2],
+        committee: &Committee,
+    ) -> anyhow::Result<()> {
+        let Some(count) = self.count else { return Ok(()) };
+        let (given, all) = (self.totals(rows, committee)?, Vec::from_iter(rows));
+        let fits = |part: &[&Row]| {
+            part.len() == count && totals(part.iter().copied()).is_ok_and(|it| it == given)
+        };
+        ensure!(
+            fits(&all) || parts.into_iter().any(fits),
+            "this --run has been begun with this file, but --count and --total describe other rows. \
+            To go on with it, leave those out"
         );
         Ok(())
     }
@@ -76,6 +100,7 @@ impl Control {
                 rules.currency
             );
         }
+        all.retain(|_, it| *it > 0);
         Ok(all)
     }
 

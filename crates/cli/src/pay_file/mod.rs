@@ -4,26 +4,31 @@
 mod control;
 mod results;
 mod run;
+mod zeros;
 
 use std::collections::BTreeMap;
 use std::error::Error;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use serde_json::json;
-use tidewater_client::{OutboxError, SignError};
+use serde_json::{Value, json};
+use tidewater_client::{OutboxError, ReadError, SignError};
 use tidewater_connector::{Failure, Instruction, Payer, PayerOptions, Payment, Status, StoreError};
 use tidewater_protocol::{Committee, Currency};
-use tidewater_sheet::{Layout, Row};
+use tidewater_sheet::{Layout, NoCurrency, Row};
 
 use self::control::Control;
 use self::run::Run;
+use crate::commands::currency;
 use crate::commands::outbox_folder::OutboxOptions;
 use crate::connection::Connection;
 use crate::output::{Ending, MayBePaid, Output};
 use crate::wallet_file;
+
+const AFTER_REJECTIONS: &str = "The results say why. Pay only the rejected rows again, in a file of \
+    their own, with new references and a new --run.";
 
 #[derive(Args)]
 pub struct PayFile {
@@ -60,7 +65,7 @@ impl PayFile {
         }
     }
 
-    async fn pay(self, output: Output) -> anyhow::Result<Ending> {
+    async fn pay(mut self, output: Output) -> anyhow::Result<Ending> {
         let name = self.file.display();
         let bytes = fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
         let keys =
@@ -72,8 +77,13 @@ impl PayFile {
         // An amendment may have added one of the file's currencies.
         client.confirm_present().await.map_err(OutboxError::from)?;
         let (committee, refusal) = (client.network().committee(), || format!("cannot pay {name}"));
-        let rows = self.layout.read(&bytes, wallet, &committee).with_context(refusal)?;
-        let total = decimals(&committee, totals(&rows)?);
+        let mut rows = self.layout.read(&bytes, wallet, &committee);
+        if rows.as_ref().is_err_and(anyhow::Error::is::<NoCurrency>) {
+            client.read_with(wallet, &keys[0].1)?;
+            self.layout.currency = Some(currency::to_move(&client, None, wallet).await?);
+            rows = self.layout.read(&bytes, wallet, &committee);
+        }
+        let rows = rows.with_context(refusal)?;
 
         let signers = keys.iter().map(|it| it.1.id()).collect();
         // Without a horizon, so that a row is found however long ago it was paid.
@@ -85,56 +95,18 @@ impl PayFile {
         let payer = Payer::new(client.clone(), keys, options)?;
         let run = Run { rows: &rows, keys: signers, payer, client: &client };
         let note = self.run.as_deref().map(|it| run.note(it)).transpose()?;
-        let (mut payments, is_new) = self.check(&run, note.as_ref()).await.with_context(refusal)?;
-
-        let sums: Vec<_> =
-            total.iter().map(|(currency, sum)| format!("{sum} {currency}")).collect();
-        output.say(format_args!("rows     {}\ntotal    {}", rows.len(), sums.join(", ")))?;
-        let paid_before = payments.iter().filter(|it| it.status == Status::Applied).count();
-        let mut rejected = Vec::new();
-        for (row, it) in rows.iter().zip(&payments).filter(|it| it.1.status == Status::Rejected) {
-            let why = it.reason.as_deref().unwrap_or_default();
-            output.say(format_args!(
-                "row {} was rejected: {why}; it needs a new reference",
-                row.line
-            ))?;
-            rejected.push(row.line);
-        }
-        output.say(format_args!("to pay   {}", rows.len() - paid_before - rejected.len()))?;
-        let mut summary = json!({
-            "rows": rows.len(), "total": total, "paid_before": paid_before, "rejected_before": rejected
-        });
+        let (payments, is_new) = self.check(&run, note.as_ref()).await.with_context(refusal)?;
+        let summary = announce(&rows, &payments, &committee, output)?;
         let Some(path) = self.results.as_ref().filter(|_| !self.dry_run) else {
-            return output
-                .show(&summary, "This dry run has paid nothing.")
-                .map(|()| Ending::Success);
+            return output.done(&summary, "This dry run has paid nothing.");
         };
 
-        results::clear(path)?;
-        if let Some(note) = note.filter(|_| is_new) {
+        // A name is used up only by a run that has something to pay.
+        if let Some(note) = note.filter(|_| is_new && !run.unpaid(&payments).is_empty()) {
+            results::clear(path)?;
             run.begin(note).await.with_context(refusal)?;
         }
-        run.pay(&mut payments).await?;
-        results::write(path, &rows, &payments, &committee)
-            .context("the rows have been sent; run the same command again for their outcomes")?;
-
-        let count = |status| payments.iter().filter(|it| it.status == status).count();
-        let (applied, open) =
-            (count(Status::Applied), count(Status::Pending) + count(Status::Expired));
-        let failed = rows.len() - applied - open;
-        let (ending, advice) = match (open, failed) {
-            (0, 0) => (Ending::Success, "Each row is paid once."),
-            (0, _) if failed == count(Status::Rejected) => {
-                (Ending::Rejected, "The results say why.")
-            }
-            (0, _) if count(Status::Conflict) == 0 => (Ending::Refused, "The results say why."),
-            (0, _) => (Ending::Error, "The results say why."),
-            _ => (Ending::Unknown, "Run the same command again."),
-        };
-        [summary["applied"], summary["failed"], summary["open"]] =
-            [applied, failed, open].map(Into::into);
-        let text = format!("applied  {applied}\nfailed   {failed}\nopen     {open}\n{advice}");
-        output.show(&summary, text).map(|()| ending)
+        finish(&run, payments, path, summary, output).await.context(MayBePaid)
     }
 
     /// What has become of each row so far, and whether the run is new. Fails unless all the others can be paid.
@@ -145,28 +117,90 @@ impl PayFile {
     ) -> anyhow::Result<(Vec<Payment>, bool)> {
         // The note comes before any of its rows, so it is sought after them.
         let review = run.review().await;
-        let is_new = match note {
-            Some(note) => !run.has_begun(note).await?,
-            None => true,
+        let begun = match note {
+            Some(note) => run.begun_at(note).await?,
+            None => None,
         };
         let ((payments, cover), committee) = (review?, run.client.network().committee());
         let unpaid = run.unpaid(&payments);
-        if is_new && !unpaid.is_empty() {
-            let control = match self.dry_run {
+        if let Some(position) = begun {
+            let is_later = |it: &(_, &Payment)| it.1.position.is_none_or(|it| it > position);
+            let own =
+                Vec::from_iter(run.rows.iter().zip(&payments).filter(is_later).map(|it| it.0));
+            self.control.check_again(run.rows, [&own, &unpaid], &committee)?;
+        } else {
+            let control = match self.dry_run || unpaid.is_empty() {
                 true => self.control.clone(),
                 false => self.control.or_ask(run.rows, &unpaid, &committee)?,
             };
             control.check(run.rows, &unpaid, &committee)?;
+            zeros::check(run, &unpaid).await?;
         }
         // This names the sum of the unpaid rows, so it comes last.
-        cover.map(|()| (payments, is_new))
+        cover.map(|()| (payments, begun.is_none()))
     }
+}
+
+/// Says what is to be paid, and gives that as JSON. Whether anybody reads it changes no outcome.
+fn announce(
+    rows: &[Row],
+    payments: &[Payment],
+    committee: &Committee,
+    output: Output,
+) -> anyhow::Result<Value> {
+    let total = decimals(committee, totals(rows)?);
+    let sums = Vec::from_iter(total.iter().map(|(currency, sum)| format!("{sum} {currency}")));
+    _ = output.say(format_args!("rows     {}\ntotal    {}", rows.len(), sums.join(", ")));
+    let paid_before = payments.iter().filter(|it| it.status == Status::Applied).count();
+    let mut rejected = Vec::new();
+    for (row, it) in rows.iter().zip(payments).filter(|it| it.1.status == Status::Rejected) {
+        let (line, why) = (row.line, it.reason.as_deref().unwrap_or_default());
+        _ = output.say(format_args!("row {line} was rejected: {why}; it needs a new reference"));
+        rejected.push(line);
+    }
+    _ = output.say(format_args!("to pay   {}", rows.len() - paid_before - rejected.len()));
+    Ok(json!({
+        "rows": rows.len(), "total": total, "paid_before": paid_before, "rejected_before": rejected
+    }))
+}
+
+/// Pays the open rows of a run that has begun. Only the rows' outcomes decide how it ends.
+async fn finish(
+    run: &Run<'_>,
+    mut payments: Vec<Payment>,
+    path: &Path,
+    mut summary: Value,
+    output: Output,
+) -> anyhow::Result<Ending> {
+    results::clear(path)?;
+    run.pay(&mut payments).await?;
+    results::write(path, run.rows, &payments, &run.client.network().committee())
+        .context("the rows have been sent, but their results cannot be written")?;
+
+    let count = |status| payments.iter().filter(|it| it.status == status).count();
+    let (applied, open) = (count(Status::Applied), count(Status::Pending) + count(Status::Expired));
+    let failed = payments.len() - applied - open;
+    let (ending, advice) = match (open, failed) {
+        (0, 0) => (Ending::Success, "Each row is paid once."),
+        (0, _) if failed == count(Status::Rejected) => (Ending::Rejected, AFTER_REJECTIONS),
+        (0, _) if count(Status::Conflict) == 0 => (Ending::Refused, "The results say why."),
+        (0, _) => (Ending::Error, "The results say why."),
+        _ => (Ending::Unknown, "Run the same command again."),
+    };
+    [summary["applied"], summary["failed"], summary["open"]] =
+        [applied, failed, open].map(Into::into);
+    _ = output.show(
+        &summary,
+        format!("applied  {applied}\nfailed   {failed}\nopen     {open}\n{advice}"),
+    );
+    Ok(ending)
 }
 
 /// Whether it is no fault of the file, whose rows an earlier run may have paid.
 fn hides_outcome(cause: &(dyn Error + 'static)) -> bool {
     let kind = cause.downcast_ref().map(io::Error::kind);
     cause.is::<StoreError>()
+        || cause.is::<ReadError>()
         || cause.is::<SignError>()
         || cause.is::<Failure>()
         || matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))

@@ -15,7 +15,8 @@ use super::totals;
 use crate::output::MayBePaid;
 
 const OTHER_ROWS: &str = "this --run has been begun with other rows. To go on with it, give the file \
-    as it was then. For other payments, choose a new name";
+    as it was then. Do not give a changed copy of that file a new name, since its rows may be paid \
+    twice. Corrected rows go in a file of their own";
 
 pub struct Run<'a> {
     pub rows: &'a [Row],
@@ -45,11 +46,11 @@ impl Run<'_> {
         })
     }
 
-    /// Whether the wallet's book has the note. Fails if it has another under that name.
-    pub async fn has_begun(&self, note: &Instruction) -> anyhow::Result<bool> {
-        match self.payer.review([note].into_iter()).await?[0].status {
-            Status::Applied => Ok(true),
-            Status::Pending => Ok(false),
+    /// The note's position, if the wallet's book has it. Fails if that has another under its name.
+    pub async fn begun_at(&self, note: &Instruction) -> anyhow::Result<Option<u64>> {
+        let noted = self.payer.review([note].into_iter()).await?.remove(0);
+        match noted.status {
+            Status::Applied | Status::Pending => Ok(noted.position),
             _ => bail!(OTHER_ROWS),
         }
     }

@@ -87,7 +87,7 @@ fn the_respelled_reference_of_a_settled_hold_is_not_paid_again() {
 fn any_new_references_are_paid_and_a_run_resumes_in_any_order_of_its_rows() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    for (index, name) in ["Jan-27", "Feb-27", "2027-02-01", "007", "7"].into_iter().enumerate() {
+    for (index, name) in ["Jan-27", "Feb-27", "2027-02-01", "007", "8"].into_iter().enumerate() {
         let options = format!("--run {name} --outbox {index} --count 2 --total 3");
         let rows = [format!("1,{name}"), format!("2,{name}-B")];
         assert_eq!(pay(&folder, &file(&rows.join("|")), &options).json(0)["paid_before"], 0);

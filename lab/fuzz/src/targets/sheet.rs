@@ -21,7 +21,9 @@ pub fn examples() -> Vec<Vec<u8>> {
 pub fn run(input: &[u8]) -> bool {
     let address = NETWORK.wallet(1).to_string();
     let file = Vec::from_iter(input.split(|&byte| byte == b'@')).join(address.as_bytes());
-    let read = Layout::default().read(&file, NETWORK.wallet(0), &NETWORK.committee);
+    let mut layout = Layout::default();
+    layout.currency = Some(tidewater_protocol::Currency::USD);
+    let read = layout.read(&file, NETWORK.wallet(0), &NETWORK.committee);
     let Ok(rows) = read else { return false };
 
     let references = HashSet::<_>::from_iter(rows.iter().map(|row| row.instruction.reference));

@@ -1,0 +1,60 @@
+//! A spreadsheet saves the reference `000123` as `123`, and another format adds the zeros again.
+//! The ledger takes each for a new reference, so a new run looks for the others first.
+
+use std::collections::BTreeMap;
+
+use tidewater_client::Resolution;
+use tidewater_connector::Instruction;
+use tidewater_protocol::Reference;
+use tidewater_sheet::{Row, report};
+
+use super::run::Run;
+
+/// The most digits that are tried. No 64-bit number has more.
+const WIDEST: usize = 20;
+/// How many rows are looked up together, which bounds the memory.
+const ROWS_AT_ONCE: usize = 1_024;
+
+/// Fails if one of these rows has been paid under the same number, with more or fewer leading zeros.
+pub async fn check(run: &Run<'_>, unpaid: &[&Row]) -> anyhow::Result<()> {
+    let mut faults = BTreeMap::new();
+    for rows in unpaid.chunks(ROWS_AT_ONCE) {
+        let others =
+            rows.iter().flat_map(|&row| spellings(&row.reference).map(move |it| (row, it)));
+        let others = Vec::from_iter(others.filter_map(|(row, text)| {
+            let instruction = Instruction {
+                reference: Reference::from_text(&text)?,
+                text: Reference::text_to_carry(&text).into(),
+                ..row.instruction.clone()
+            };
+            Some((row, text, instruction))
+        }));
+        if others.is_empty() {
+            continue;
+        }
+        let payments = run.payer.review(others.iter().map(|it| &it.2)).await?;
+        let paid = others.iter().zip(payments).filter(|it| it.1.has_paid);
+        let (paid, ids): (Vec<_>, Vec<_>) = paid.filter_map(|it| Some((it.0, it.1.id?))).unzip();
+        for ((row, text, _), found) in paid.into_iter().zip(run.client.lookup_all(&ids).await?) {
+            // The spreadsheet may have changed the memo too, so only the payee and the amount count.
+            if !matches!(found, Resolution::Settled(it, _) if it.legs().all(|it| it != row.leg)) {
+                let fault = format!(
+                    "{} has been paid as {text}. A spreadsheet may have changed the zeros, so go \
+                    back to the file as it was made",
+                    row.reference
+                );
+                faults.insert(row.line, fault);
+            }
+        }
+    }
+    report(faults.into_iter().collect())
+}
+
+/// The other ways to write a number. Any other text has none.
+fn spellings(reference: &str) -> impl Iterator<Item = String> {
+    let digits = reference.trim_start_matches('0');
+    let is_number = digits.bytes().all(|it| it.is_ascii_digit());
+    let widths =
+        (digits.len().max(1)..=WIDEST).filter(move |&it| is_number && it != reference.len());
+    widths.map(move |width| format!("{digits:0>width$}"))
+}
