@@ -13,10 +13,6 @@ use tonic::codec::{Codec, DecodeBuf, Decoder};
 use tonic::metadata::MetadataValue;
 use tonic_prost::ProstEncoder;
 
-use crate::proto::{
-    GetStatementResponse, GetTransferResponse, GetTransfersResponse, SubmitResponse,
-};
-
 /// Many times what the fullest request or page has.
 const MAX_FIELDS: usize = 16 << 10;
 
@@ -60,16 +56,13 @@ impl<Sent, Received: Message + Default + 'static> Decoder for BoundedCodec<Sent,
 /// `bytes` is in one piece, as all that gRPC gives a decoder.
 fn decode<M: Message + Default + 'static>(bytes: &mut impl Buf) -> Result<M, Status> {
     let malformed = |error: DecodeError| Status::internal(error.to_string());
-    let (mut message, mut fields) = (M::default(), 0);
+    let (mut message, mut fields, holders) = (M::default(), 0, Holders::of::<M>());
     while fields <= MAX_FIELDS {
         if !bytes.has_remaining() {
             return Ok(message);
         }
         let (tag, kind) = decode_key(bytes).map_err(malformed)?;
-        if kind == WireType::LengthDelimited && holds_a_list::<M>(tag) {
-            let is_deep = TypeId::of::<M>() == TypeId::of::<GetTransfersResponse>();
-            fields += nested_fields(bytes.chunk(), is_deep).map_err(malformed)?;
-        }
+        fields += holders.fields_in((tag, kind), bytes.chunk()).map_err(malformed)?;
         if fields <= MAX_FIELDS {
             message.merge_field(tag, kind, bytes, DecodeContext::default()).map_err(malformed)?;
         }
@@ -80,37 +73,38 @@ fn decode<M: Message + Default + 'static>(bytes: &mut impl Buf) -> Result<M, Sta
     Err(status)
 }
 
-/// Whether this field is itself a message with a repeated field.
-fn holds_a_list<M: 'static>(tag: u32) -> bool {
-    let holders = [
-        TypeId::of::<SubmitResponse>(),
-        TypeId::of::<GetTransferResponse>(),
-        TypeId::of::<GetTransfersResponse>(),
-        TypeId::of::<GetStatementResponse>(),
-    ];
-    tag == 1 && holders.contains(&TypeId::of::<M>())
-}
+/// The fields of a message that hold a list at some depth, each with its tag and its own such fields.
+struct Holders(&'static [(u32, Holders)]);
 
-/// Counts the fields of the message that begins here with its length, and allocates nothing.
-/// If it `is_deep`, those of its first field count too.
-fn nested_fields(mut bytes: &[u8], is_deep: bool) -> Result<usize, DecodeError> {
-    let size_bytes = decode_length_delimiter(&mut bytes)?;
-    let (mut rest, mut fields) = (bytes.get(..size_bytes).unwrap_or_default(), 0);
-    while !rest.is_empty() && fields <= MAX_FIELDS {
-        let (tag, kind) = decode_key(&mut rest)?;
-        if is_deep && (tag, kind) == (1, WireType::LengthDelimited) {
-            fields += nested_fields(rest, false)?;
-        }
-        skip_field(kind, tag, &mut rest, DecodeContext::default())?;
-        fields += 1;
+impl Holders {
+    /// The build reads these from the messages' definitions, so that none is forgotten.
+    fn of<M: 'static>() -> Self {
+        include!(concat!(env!("OUT_DIR"), "/holders.rs"))
     }
-    Ok(fields)
+
+    /// Counts the fields within the one that begins here with its length, if it holds a list. It
+    /// allocates nothing.
+    fn fields_in(&self, key: (u32, WireType), mut bytes: &[u8]) -> Result<usize, DecodeError> {
+        let holder = self.0.iter().find(|it| key == (it.0, WireType::LengthDelimited));
+        let Some((_, inner)) = holder else { return Ok(0) };
+        let size_bytes = decode_length_delimiter(&mut bytes)?;
+        let (mut rest, mut fields) = (bytes.get(..size_bytes).unwrap_or_default(), 0);
+        while !rest.is_empty() && fields <= MAX_FIELDS {
+            let (tag, kind) = decode_key(&mut rest)?;
+            fields += 1 + inner.fields_in((tag, kind), rest)?;
+            skip_field(kind, tag, &mut rest, DecodeContext::default())?;
+        }
+        Ok(fields)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::proto::GetBatchesRequest;
+    use crate::proto::{
+        GetBatchesRequest, GetPagesResponse, GetSettingsResponse, GetStatementResponse,
+        GetTransferResponse, GetTransfersResponse, SubmitResponse,
+    };
 
     #[test]
     fn a_message_of_too_many_fields_is_refused_before_the_rest_is_decoded() {
@@ -137,6 +131,16 @@ mod tests {
             assert_eq!(decode::<GetStatementResponse>(&mut &records[..]).is_ok(), is_sound);
             assert_eq!(decode::<GetTransferResponse>(&mut &records[..]).is_ok(), is_sound);
             assert_eq!(decode::<SubmitResponse>(&mut &inclusions[..]).is_ok(), is_sound);
+            assert_eq!(decode::<GetPagesResponse>(&mut &inclusions[..]).is_ok(), is_sound);
+            let [mut answers, mut settings] = [(); 2].map(|()| Vec::new());
+            prost::encoding::bytes::encode(1, &records, &mut answers);
+            assert_eq!(decode::<GetTransfersResponse>(&mut &answers[..]).is_ok(), is_sound);
+            prost::encoding::bytes::encode(
+                13,
+                &[3 << 3 | 2, 0].repeat(count * parts),
+                &mut settings,
+            );
+            assert_eq!(decode::<GetSettingsResponse>(&mut &settings[..]).is_ok(), is_sound);
         }
     }
 }

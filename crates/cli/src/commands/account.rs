@@ -28,9 +28,16 @@ pub struct Account {
 impl Account {
     pub async fn open(&self) -> anyhow::Result<(Client, Currency)> {
         let client = self.connection.client().await?;
-        self.wallet.open_to(&client)?;
-        let currency = currency::to_name(&client, self.currency, self.wallet.id).await?;
+        let currency = self.currency.unwrap_or(currency::usual(&client));
         terms::rules(&client, currency).await?;
+        self.wallet.open_to(&client)?;
+        Ok((client, currency))
+    }
+
+    /// A figure names its currency, but an empty list of the wrong account would pass for a true one.
+    async fn open_to_list(&self) -> anyhow::Result<(Client, Currency)> {
+        let (client, _) = self.open().await?;
+        let currency = currency::to_name(&client, self.currency, self.wallet.id).await?;
         Ok((client, currency))
     }
 
@@ -97,7 +104,8 @@ pub struct Statement {
 
 impl Statement {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let ((client, currency), wallet) = (self.account.open().await?, self.account.wallet);
+        let ((client, currency), wallet) =
+            (self.account.open_to_list().await?, self.account.wallet);
         if self.file.proof.is_some() {
             let fetch =
                 async || client.prove_statement(wallet.id, currency, self.since, self.until).await;
@@ -179,7 +187,8 @@ pub struct Follow {
 
 impl Follow {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let ((client, currency), wallet) = (self.account.open().await?, self.account.wallet);
+        let ((client, currency), wallet) =
+            (self.account.open_to_list().await?, self.account.wallet);
         let rules = client.currency(currency).await?;
         let show = |records: &[LogRecord], latest: tidewater_protocol::Balance| {
             let since = records.iter().map(|record| record.date()).fold(latest.date(), Ord::min);

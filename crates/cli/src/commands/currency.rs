@@ -1,12 +1,15 @@
 //! The currency of a command that names none. Money moves only in one that the wallet must mean.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use tidewater_client::{Client, ReadError};
 use tidewater_protocol::{Currency, WalletId};
+
+use super::terms;
+use crate::connection::POLL_INTERVAL;
 
 /// A command that moves no money does not wait longer to learn the wallet's currencies.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -18,7 +21,8 @@ pub struct Unnamed(Vec<Currency>);
 
 impl std::error::Error for Unnamed {}
 
-/// For a command that moves the wallet's money: the named one, or else the wallet's only one.
+/// For a command that moves the wallet's money: the named one, or else the wallet's only one. It
+/// waits out an outage for as long as an order would.
 pub async fn to_move(
     client: &Client,
     named: Option<Currency>,
@@ -27,11 +31,20 @@ pub async fn to_move(
     if let Some(named) = named {
         return Ok(named);
     }
-    let held = match held_by(client, wallet).await {
-        // The key is not the wallet's, and the validators will say so.
-        Err(ReadError::Forbidden(_)) => Vec::new(),
-        held => held.context("without --currency, the wallet's accounts must be read first")?,
+    let give_up_at =
+        Instant::now() + client.network().committee().parameters().max_deadline_ahead();
+    let reading = async {
+        loop {
+            match held_by(client, wallet).await {
+                // The key is not the wallet's, and the validators will say so.
+                Err(ReadError::Forbidden(_)) => return Ok(Vec::new()),
+                Err(_) if Instant::now() < give_up_at => tokio::time::sleep(POLL_INTERVAL).await,
+                held => return held,
+            }
+        }
     };
+    let held = terms::explaining("nothing is sent".into(), reading).await;
+    let held = held.context("without --currency, the wallet's accounts must be read first")?;
     Ok(only_one(client, held)?)
 }
 
@@ -54,7 +67,7 @@ fn only_one(client: &Client, all: Vec<Currency>) -> Result<Currency, Unnamed> {
     }
 }
 
-/// For any other command. Its meaning must not change as the wallet gains accounts, so it refuses
+/// For a statement, or a change of a wallet. Its meaning must not change as the wallet gains accounts, so it refuses
 /// where [`to_move`] would choose.
 pub async fn to_name(
     client: &Client,

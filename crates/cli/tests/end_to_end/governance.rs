@@ -86,7 +86,8 @@ impl<'a> Operator<'a> {
     #[track_caller]
     fn assert_pays_in_epoch(&self, epoch: u32) {
         assert_eq!(self.state()["epoch"], epoch);
-        self.folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 0.01")).json(0);
+        let send = format!("--json send --from {ALICE} --to {BOB} --amount 0.01 --currency USD");
+        self.folder.run(&send).json(0);
     }
 }
 

@@ -57,7 +57,7 @@ fn a_lost_outbox_knows_every_debited_wallet_in_every_currency() {
     let legs = format!("--leg {ALICE} {BOB} 1 USD --leg {PROVIDER} {BOB} 1 USD");
     let draft = folder.run(&format!("payment draft {legs} --reference R --outbox one"));
     draft.assert_fails_with("other contents");
-    let payee = format!("--json send --from {ALICE} --to {BOB} --amount 1");
+    let payee = format!("--json send --from {ALICE} --to {BOB} --amount 1 --currency USD");
     folder.run(&format!("{payee} --reference R --outbox two")).json(0);
 }
 

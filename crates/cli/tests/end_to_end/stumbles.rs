@@ -33,7 +33,8 @@ fn mistakes_are_explained_without_a_network_and_before_anything_is_signed() {
         (format!("--to {bob} --amount 1 --valid-for 10m"), "--valid-for can be at most 1m"),
     ];
     for (options, message) in mistakes {
-        folder.run(&format!("send --from {ALICE} {options}")).assert_fails_with(message);
+        let currency = if options.contains("--currency") { "" } else { "--currency USD" };
+        folder.run(&format!("send --from {ALICE} {options} {currency}")).assert_fails_with(message);
     }
     for read in ["balance", "statement", "follow", "wallet settings"] {
         folder.run(&format!("{read} {bob} --currency EUR")).assert_fails_with("EUR is none of");

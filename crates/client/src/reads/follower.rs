@@ -204,8 +204,9 @@ impl Reader {
             Some(source) => source,
             None => self.open_next().await?,
         };
-        let records =
-            Vec::<LogRecord>::try_from(source.pages.message().await?.unwrap_or_default())?;
+        let page =
+            source.pages.message().await.map_err(|it| source.validator.connection.failure(it))?;
+        let records = Vec::<LogRecord>::try_from(page.unwrap_or_default())?;
         let epochs = records.iter().flat_map(|it| &it.receipt).map(|it| it.results.statement.epoch);
         source.validator.connection.reach(epochs.max().unwrap_or_default()).await?;
         Ok((source, records))

@@ -211,7 +211,16 @@ impl Connection {
             Err(status) if is_pass_in_doubt && status.code() == Code::PermissionDenied => {
                 Err(ReadError::Unconfirmed)
             }
-            response => Ok(response?.into_inner()),
+            response => response.map(Response::into_inner).map_err(|it| self.failure(it)),
+        }
+    }
+
+    /// A former URL is shown no pass, and anybody may answer there. So its denial says nothing (K4).
+    pub fn failure(&self, status: Status) -> ReadError {
+        let is_direct = self.channel.get().is_some_and(Way::is_direct);
+        match status.code() {
+            Code::PermissionDenied if !is_direct => ReadError::Unconfirmed,
+            _ => status.into(),
         }
     }
 }

@@ -70,6 +70,11 @@ impl Way {
         Ok(self.choose().await?.until.is_some())
     }
 
+    /// Whether the member is known to answer at its published URL.
+    pub fn is_direct(&self) -> bool {
+        self.0.chosen.lock().as_ref().is_some_and(|it| it.until.is_none())
+    }
+
     async fn send(self, mut request: http::Request<Body>) -> Result<http::Response<Body>, Error> {
         let Chosen { mut channel, until } = self.choose().await?;
         if until.is_some() {

@@ -13,8 +13,8 @@ use tidewater_client::{
 };
 use tidewater_protocol::{
     CertifiedHandover, Committee, Currency, Digest, Epoch, EpochShare, Epochs, Expired, Governance,
-    Handover, Height, LatestGovernance, LatestHeight, Outcome, Parameters, Receipt, ReceiptError,
-    Rejection, ResultsVote, Timestamp, Transfer, TransferOrder, ValidatorIndex,
+    Handover, Height, LatestGovernance, LatestHeight, Outcome, Parameters, Position, Receipt,
+    ReceiptError, Rejection, ResultsVote, Timestamp, Transfer, TransferOrder, ValidatorIndex,
 };
 use tidewater_rpc::proto;
 use tidewater_testkit::TestNetwork;
@@ -256,6 +256,21 @@ async fn k4_a_liar_at_a_former_url_cannot_make_a_confirmed_balance_older() {
     assert_eq!(confirmed_height(1, &latest).await.unwrap(), Height(30));
     // Without member 3 no quorum is left, as if nobody answered at that URL.
     assert!(matches!(confirmed_height(1, &latest[..3]).await, Err(ReadError::Unconfirmed)));
+}
+
+/// A former URL is shown no pass, so even an honest member denies the log there.
+#[tokio::test]
+async fn k4_denials_at_former_urls_do_not_make_a_read_forbidden() {
+    for (moving, is_forbidden) in [(0, true), (1, false), (2, false)] {
+        let denying = Script::default().denying("GetLog");
+        let scripts = vec![denying.clone(), denying, Script::default(), Script::default()];
+        let read = client_while_moving(moving, scripts).await.log(Position(0), 1).await;
+        assert_eq!(
+            matches!(read, Err(ReadError::Forbidden(_))),
+            is_forbidden,
+            "{moving}: {read:?}"
+        );
+    }
 }
 
 /// Member 0 is up, so the liar at its former URL can get its true signatures.

@@ -83,6 +83,13 @@ impl Script {
         Self(self.0.merge(log.0.route_layer(from_fn(guard))))
     }
 
+    /// Says that `method` takes a pass.
+    pub fn denying(self, method: &str) -> Self {
+        let deny =
+            async || tonic::Status::permission_denied("no pass").into_http::<axum::body::Body>();
+        Self(self.0.route(&format!("/tidewater.v1.Tidewater/{method}"), axum::routing::post(deny)))
+    }
+
     /// Starts to answer, and gives its URL.
     pub async fn serve(self) -> String {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
