@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// The command needs `--currency`.
 #[derive(Debug, derive_more::Display)]
 #[display("the wallet has {}; say which you mean with --currency", _0.iter().join(" and "))]
-pub struct Unnamed(Vec<Currency>);
+pub struct Unnamed(pub Vec<Currency>);
 
 impl std::error::Error for Unnamed {}
 

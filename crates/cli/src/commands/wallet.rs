@@ -11,7 +11,7 @@ use tidewater_protocol::{Action, Currency, Leg, Outcome, PublicKey, Reference, S
 
 use super::account::Account;
 use super::approvers::Approvers;
-use super::currency;
+use super::currency::{self, Unnamed};
 use super::issuer::{Seize, Subject};
 use super::outbox_folder::OutboxOptions;
 use super::policy::SetPolicy;
@@ -182,9 +182,25 @@ impl Signing {
 
     pub async fn open(&self) -> anyhow::Result<(Client, KeyFile)> {
         let client = self.approvers.connection.client().await?;
-        let owner = wallet_file::read(&self.key)?;
+        let mut owner = wallet_file::read(&self.key)?;
+        owner.wallet = self.wallet_of(&owner, &client)?;
         client.read_with(owner.wallet, &owner.key)?;
         Ok((client, owner))
+    }
+
+    /// A file that was made without `--for` names its own key as its wallet. If a currency has that
+    /// as its recovery key, the order is for its issuer.
+    fn wallet_of(&self, file: &KeyFile, client: &Client) -> Result<WalletId, Unnamed> {
+        let committee = client.network().committee();
+        let recovered = committee.currencies().iter().filter(|it| {
+            [it.recovery_key, file.wallet] == [file.key.id(); 2]
+                && self.currency.is_none_or(|named| named == it.currency)
+        });
+        match Vec::from_iter(recovered)[..] {
+            [] => Ok(file.wallet),
+            [only] => Ok(only.issuer),
+            ref all => Err(Unnamed(all.iter().map(|it| it.currency).collect())),
+        }
     }
 }
 

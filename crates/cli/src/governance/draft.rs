@@ -131,7 +131,8 @@ pub struct ChangeKeys {
     #[arg(long, value_name = "FILE", required_unless_present = "new_keys")]
     keys: Option<PathBuf>,
     /// Make new keys in this file. A running validator finds it only beside the old one, with the
-    /// same name and a suffix, such as `validator.key.2`. If the file exists, its keys are used.
+    /// same name and a suffix, such as `validator.key.2`. If the file exists, its keys are used,
+    /// unless they are the present ones.
     /// Without this option, the keys stay.
     #[arg(long, value_name = "FILE")]
     new_keys: Option<PathBuf>,
@@ -196,7 +197,20 @@ impl ChangeKeys {
     ) -> anyhow::Result<ValidatorKeys> {
         let old = self.keys.as_deref().map(ValidatorKeys::read).transpose()?;
         match &self.new_keys {
-            Some(path) if path.exists() => Ok(ValidatorKeys::read(path)?),
+            Some(path) if path.exists() => {
+                let (keys, name) = (ValidatorKeys::read(path)?, path.display());
+                ensure!(
+                    keys.link_key() != member.link_key,
+                    "{name} holds the keys that {} has now, so nothing would change. Move it over \
+                    the old key file, as after each change, and run this again",
+                    member.name
+                );
+                ensure!(
+                    !self.new_signer,
+                    "{name} exists, so its signer is not new; name a new file"
+                );
+                Ok(keys)
+            }
             Some(path) => {
                 let model = self.keys.as_ref().unwrap_or(path);
                 if let Some(old) = old.as_ref().filter(|_| !self.new_signer) {

@@ -72,6 +72,31 @@ fn every_firm_assembles_the_same_genesis_and_the_network_runs() {
     let mint = format!("--json send --from issuer.key --to holder.key --amount 0.05 {network}");
     folder.run(&mint).json(0);
     folder.assert_balance(&format!("holder.key {network}"), 100_000_005);
+    assert_the_issuer_can_lock_a_thief_out(&folder, network);
+    assert_a_change_of_keys_needs_new_keys(&folder, network);
+}
+
+/// Its recovery key was made without `--for`.
+fn assert_the_issuer_can_lock_a_thief_out(folder: &Folder, network: &str) {
+    let run = |words: &str| folder.run(&format!("--json {words} {network}"));
+    run("wallet replace-key --key issuer.key --new thief.key").json(0);
+    run("wallet replace-key --key recovery.key --new issuer-2.key").json(0);
+    let mint = |key| run(&format!("send --from {key} --to holder.key --amount 1 --valid-for 10s"));
+    assert_eq!([mint("thief.key").code, mint("issuer-2.key").code], [5, 0]);
+}
+
+/// The last change's file was never moved over the old one, or was made with the old signer.
+fn assert_a_change_of_keys_needs_new_keys(folder: &Folder, network: &str) {
+    let draft = |file: &str, options: &str| {
+        let keys = format!("--keys north/validator.key --new-keys north/{file} --out {file}.json");
+        folder.run(&format!(
+            "--json governance change-keys --member north {keys} {options} {network}"
+        ))
+    };
+    std::fs::copy(folder.path("north/validator.key"), folder.path("north/present.key")).unwrap();
+    draft("present.key", "").assert_fails_with("nothing would change");
+    draft("validator.key.2", "").json(0);
+    draft("validator.key.2", "--new-signer").assert_fails_with("its signer is not new");
 }
 
 #[test]
