@@ -149,6 +149,9 @@ fn survivors_that_could_not_keep_up_before_the_crash_soon_carry_the_load() {
         let run = sound(&scenario);
         let p99_s = run.wait_s(0.99, run.sent_in(12.0..20.0));
         assert!(p99_s < 3.0, "{p99_s} s in seed {seed}");
+        assert!(run.longest_stall.as_secs() < 3, "{:?} in seed {seed}", run.longest_stall);
+        let later_p99_s = run.wait_s(0.99, run.sent_in(13.0..20.0));
+        assert!(later_p99_s < 2.5, "{later_p99_s} s in seed {seed}");
     }
 }
 
@@ -158,4 +161,6 @@ fn d22_survivors_with_thin_disks_put_execution_off_and_not_the_load() {
     let run = sound(&third_down().1.with_thin_disks(230e6));
     let per_s = run.acked_per_s(11.0..20.0) * 128.0;
     assert!(per_s > 90_000.0, "{per_s}");
+    let p99_s = run.wait_s(0.99, run.sent_in(13.0..20.0));
+    assert!(p99_s < 2.5, "the p99 is {p99_s} s");
 }

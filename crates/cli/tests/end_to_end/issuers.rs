@@ -6,6 +6,23 @@ use crate::harness::{ALICE, BOB, Folder};
 const ISSUER: &str = "localnet/wallets/issuer.key";
 
 #[test]
+fn a_quorum_cannot_seize_money_whose_holder_has_had_no_time_to_leave() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(4);
+    let [signing, recovery] = ["ours.key", "spare.key"]
+        .map(|it| folder.run(&format!("wallet new {it} --for {ISSUER}")).output.trim().to_owned());
+    let reset = format!("--reset-issuer USD --signing-key {signing} --recovery-key {recovery}");
+    let before = crate::pay_file::balance(&folder);
+    amend(&folder, "coup", &format!("{reset} --set issuer_seizes_USD=1"), &founders());
+    folder.run(&format!("--json wallet freeze {BOB} --key ours.key")).json(0);
+    folder.run(&format!("wallet seize {BOB} --amount 2 --key ours.key"));
+    let after = crate::pay_file::balance(&folder);
+    tidewater_testkit::expect_failure("admitted-9", "is taken", || {
+        assert!(after == before, "his money is taken");
+    });
+}
+
+#[test]
 fn an_issuer_vets_and_seizes_only_while_the_members_allow_it() {
     let folder = Folder::new();
     let _localnet = folder.localnet(4);
@@ -14,7 +31,7 @@ fn an_issuer_vets_and_seizes_only_while_the_members_allow_it() {
             "--json wallet seize {BOB} --amount 2 --key {ISSUER} --reference {reference}"
         ))
     };
-    let balance = || folder.run(&format!("--json balance {BOB}")).json(0)["amount"].clone();
+    let balance = || crate::pay_file::balance(&folder);
     let before = balance();
     folder.run(&format!("--json wallet freeze {BOB} --key {ISSUER}")).json(0);
     assert_ne!(seize("COURT-1").code, 0);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use tidewater_dissemination::{Grant, Message, Parcel};
 use tidewater_protocol::{Height, SignerSet, ValidatorIndex};
+use tidewater_testkit::expect_failure;
 
 use crate::admission::accepted;
 use crate::cluster::{Cluster, Disk, ms};
@@ -156,6 +157,38 @@ fn d2_a_push_is_late_only_if_its_author_has_been_quicker() {
         }
         assert_eq!(is_waiting(&cluster, 0), is_late, "first after {first_age_ms} ms");
     }
+}
+
+/// Our clock steps ahead within the allowed skew, so every push looks older from then on.
+#[test]
+fn d2_a_step_of_the_clock_is_soon_no_wait() {
+    let mut cluster = four();
+    cluster.lose(|_| true);
+    for (tenth, author) in (0..300).flat_map(|tenth| [(tenth, 1), (tenth, 2)]) {
+        let date = cluster.now - ms(if tenth == 0 { 0 } else { 800 });
+        let transfers = cluster.transfers(1, 500);
+        let batch = cluster.network.batch(author, date, &transfers);
+        cluster.deliver(author, 0, Message::Push(batch));
+        cluster.wait(ms(50));
+    }
+    let wait = cluster.status(0).wait;
+    expect_failure("brink-2", "still counts", || assert!(wait < ms(50), "{wait:?} still counts"));
+}
+
+/// Each sync takes 200 ms, however little it writes, so a smaller window cannot shorten that.
+#[test]
+fn d2_the_latency_of_a_disk_is_soon_no_wait() {
+    let mut cluster = four();
+    for _ in 0..100 {
+        cluster.set_disk(0, Disk::Stuck);
+        for _ in 0..4 {
+            cluster.submit_one(1);
+            cluster.run(ms(50));
+        }
+        cluster.set_disk(0, Disk::Prompt);
+    }
+    let wait = cluster.status(0).wait;
+    expect_failure("brink-3", "still counts", || assert!(wait < ms(20), "{wait:?} still counts"));
 }
 
 #[test]

@@ -176,4 +176,29 @@ mod tests {
         ledger.roll_back();
         assert_eq!(ledger.books.without_account_count, BookClaim::MOST_BOOKS_WITHOUT_ACCOUNT - 1);
     }
+
+    /// The room is shared and never freed, so whoever takes a place in it must pay for that.
+    #[test]
+    fn b6_a_book_without_an_account_is_not_free() {
+        let network = TestNetwork::new(1);
+        let mut ledger = Ledger::new(&network.committee, &network.opening_balances);
+        let (root, payer, resolver) =
+            (network.committee.root(), network.wallet(0), network.wallet(90));
+        let spendable = ledger.balance(payer, Currency::USD, root.height).unwrap().0.amount
+            - ledger.settings(payer, Currency::USD, root.height).unwrap().locked;
+        ledger.begin_block(&network.block(root, START, &[]));
+        let legs = vec![network.leg(0, 1, Currency::USD, 500)];
+        let terms = Box::new(HoldTerms { legs, resolver, expiry: START, lock: None });
+        let hold = network.signed(&[(0, 0)], Action::Hold { terms: terms.clone() });
+        let head = Head::first(network.committee.network(), resolver);
+        let claims = vec![BookClaim { signer: 0, head, key: Reference([1; 16]) }];
+        let draft = network.draft(&[(90, 90)], Action::Release { terms, hold: hold.id() });
+        let release = network.cosign(&[(90, 90)], &Order { claims, ..draft });
+        let all = network.transfer(0, 1, spendable);
+        let outcome = ledger.apply(&[&hold, &release, &all].map(Instruction::from))[2].outcome();
+        let is_free = ledger.books.without_account_count == 1 && outcome == Some(Outcome::Applied);
+        tidewater_testkit::expect_failure("admitted-11", "for nothing", || {
+            assert!(!is_free, "a place is taken for nothing");
+        });
+    }
 }
