@@ -38,7 +38,10 @@ def repeat(client, folder, outbox, answer):
     return receipt.id.hex(), receipt.proof["inclusion"]["entry"]["outcome"]
 
 
-@pytest.mark.parametrize("sample, port", [("eaedd3b-outbox", 6780), ("5a038357-outboxes", 6760)])
+@pytest.mark.parametrize(
+    "sample, port",
+    [("eaedd3b-outbox", 6780), ("5a038357-outboxes", 6760), ("a2ceeff6-outboxes", 6880)],
+)
 def test_each_answer_is_given_again(tmp_path, sample, port):
     unpack = ["tar", "--no-same-owner", "-xf", ROOT / f"samples/old/{sample}.tar.xz"]
     subprocess.run(unpack, cwd=tmp_path, check=True)
@@ -56,8 +59,8 @@ def test_each_answer_is_given_again(tmp_path, sample, port):
                 outbox = Outbox(client, tmp_path / it["outbox"])
                 assert repeat(client, tmp_path, outbox, it) == (it["id"], it["outcome"]), it
             lost = Outbox(client, tmp_path / "lost")
-            # The book has a fee before the one, and a veto in place of the other.
-            for it in (it for it in answers if not it["command"].endswith(("-FEE", "vetoed-NO"))):
+            # The book has a veto in its place.
+            for it in (it for it in answers if not it["command"].endswith("vetoed-NO")):
                 assert repeat(client, tmp_path, lost, it) == (it["id"], it["outcome"]), it
         finally:
             network.terminate()
