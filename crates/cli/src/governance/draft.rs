@@ -167,6 +167,7 @@ impl ChangeKeys {
     pub async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let governance = self.connection.client().await?.governance().await?;
         let old = find(governance.configuration(), &self.member)?.clone();
+        self.check_pending(&governance, &old)?;
         let (settings, network) = (self.settings()?, governance.network());
         let keys = self.keys(&settings, network, &old)?;
         let member = Member {
@@ -180,6 +181,25 @@ impl ChangeKeys {
         let change = KeyChange { sequence, applicant, is_stolen_or_lost: self.stolen_or_lost };
         governance.check_key_change(&change)?;
         write(&governance, GovernanceEntry::ChangeKeys(Approved::new(change)), &self.out, output)
+    }
+
+    /// A change holds the whole entry. So this one would undo a pending one that takes effect first.
+    fn check_pending(&self, governance: &Governance, old: &Member) -> anyhow::Result<()> {
+        let mut entries = governance.pending_key_changes().map(|it| &it.member);
+        let Some(new) = entries.find(|it| it.governance_key == old.governance_key) else {
+            return Ok(());
+        };
+        for (option, given, old, new) in [
+            ("--peer-address", &self.peer_address, &old.peer_address, &new.peer_address),
+            ("--client-url", &self.client_url, &old.client_url, &new.client_url),
+            ("--region", &self.region, &old.region, &new.region),
+        ] {
+            ensure!(
+                given.is_some() || old == new,
+                "a change from {old:?} to {new:?} is pending; give {option} with the one that you mean"
+            );
+        }
+        Ok(())
     }
 
     fn settings(&self) -> anyhow::Result<NodeConfig> {

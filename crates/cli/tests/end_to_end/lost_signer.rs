@@ -33,6 +33,25 @@ fn new_keys_with_a_new_signer_open_the_same_data_folder_and_vote() {
     folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1")).json(0);
 }
 
+/// The first change is never ready, since no validator has its keys.
+#[test]
+fn a_change_does_not_silently_take_back_a_pending_move() {
+    let (folder, home) = (Folder::new(), "localnet/validator-0");
+    let _network = folder.localnet(1);
+    let change = format!("change-keys --member validator-0 --keys {home}/validator.key");
+    for step in [
+        &format!("{change} --new-keys far.key --client-url http://127.0.0.1:1 --out move.json"),
+        &format!("sign move.json --key {home}/governance.key --out move.sig"),
+        "submit move.json move.sig",
+    ] {
+        folder.run(&format!("--json governance {step}")).json(0);
+    }
+    let draft =
+        |options| folder.run(&format!("--json governance {change} {options} --out next.json"));
+    draft("--region east").assert_fails_with("give --client-url");
+    draft("--region east --client-url http://127.0.0.1:1").json(0);
+}
+
 #[test]
 fn a_new_key_file_belongs_to_the_owner_of_the_old() {
     const NOBODY: u32 = 65_534;

@@ -117,3 +117,19 @@ fn c10_the_next_quorum_counts_neither_leavers_nor_those_that_it_goes_without() {
     it.ready(&[0], true);
     assert!(is_met_by(&it, &[0, 1, 2, 3]));
 }
+
+/// Member 1's signer loses the new key while the change waits, so its validator declares no more.
+#[test]
+fn g17_new_keys_in_place_are_not_seated_on_a_declaration_from_long_ago() {
+    let mut it = Council::of(4);
+    for member in [0, 1] {
+        it.change_keys(member, 1).unwrap();
+        it.ready_with_new_keys(member, 1);
+    }
+    assert_eq!(it.epoch(), 1);
+    it.wait(it.state().configuration().parameters.key_change_interval_ms.into());
+    let is_seated = it.state().configuration().validators.contains(&it.member(1, 1));
+    tidewater_testkit::expect_failure("warden-5", "is seated", || {
+        assert!(!is_seated, "it is seated")
+    });
+}
