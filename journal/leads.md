@@ -18,8 +18,6 @@ Tests from outside, and the authors of the fixes, left these. Each was seen once
 - The memory bound for books is an estimate. No run has had junk claims at the rate cap.
 - A first reading in Rust that fails starts again from nothing. The file of told answers is held in memory, and never trimmed.
 - Carrying over holds up a connector's payments: 100,000 keys took 22 s.
-- After an accepted loss, a gateway's folder answers for an alias with its own undone rejection, even if another gateway has since entered a new rejection there. If that one stands for later payments, a copy of those could get `RJCT`.
-- A gateway's transactions with different amounts are never twins. So a copy that has lost its UETR and has a damaged amount gets `RJCT` beside the sound one.
 - While a PKCS #11 token hangs, a connector's calls wait their turn, and each then fails after 30 s. The last of ten got its 503 after 300 s. Each was paid once on a repeat.
 - `tidewater log` without a credential ends with `over_limit` after 25,600 records, where it could wait and go on.
 

@@ -25,4 +25,4 @@ Rust, and so the connector and `pay-file`, and Python read earlier debits by the
 **What changed.** The SDK reads those debits twice: for their keys, and for the gateway's memos. In the failed test, the first reading had that debit. So the second is now given only if it has every key of the first, and otherwise the answer is `PDNG`.
 The gateway also checks that its books are open when it reads them, where it relied on the order of its calls. `earlierDebitsThatLackAKeyOfTheCopyAreNotGiven` failed before. Neither change explains the failure, so it stays on the list.
 
-**If it comes again,** the test now shows the report's text. Run it with `-Djunit.jupiter.tempdir.cleanup.mode.default=ON_SUCCESS` to keep its files.
+**If it comes again,** the test now shows the report's text. A test of the gateway that fails keeps its folder, with the network, the outboxes and the last report.

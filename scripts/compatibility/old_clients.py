@@ -191,10 +191,12 @@ class Bank:
             text = one.replace("25.00", it.amount).replace("INV-42", f"INV-{it.cents}")
             text = text.replace("BANKMXMM", "BANKMXMM" if it.payee == self.payee else "NEWBMXMM")
             message += re.sub("<UETR>[^<]*", f"<UETR>{it.reference}", text)
-        settings = (gateway / "gateway.properties").read_text()
-        settings += f"outbox = {outbox}\nkey = {self.key}\n"
-        settings += "provider.key = fx.key\nprovider.rate = 1\n"
-        settings += f"bank.BANKMXMMXXX = {self.payee}\nbank.NEWBMXMMXXX = {self.stranger}\n"
+        changes = {"outbox": outbox, "key": self.key, "salt": "the same in every release"}
+        changes |= {"provider.key": "fx.key", "provider.rate": "1"}
+        changes |= {"bank.BANKMXMMXXX": self.payee, "bank.NEWBMXMMXXX": self.stranger}
+        example = (gateway / "gateway.properties").read_text().splitlines()
+        lines = [it for it in example if it.split(" = ")[0] not in changes]
+        settings = "\n".join(lines + [f"{name} = {value}" for name, value in changes.items()])
         files = [self.network.folder / f"{outbox}.{it}" for it in ["properties", "xml"]]
         for path, text in zip(files, [settings, message + tail], strict=True):
             path.write_text(text)

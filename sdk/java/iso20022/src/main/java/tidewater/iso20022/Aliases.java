@@ -40,26 +40,25 @@ final class Aliases {
       for (Address wallet : books.searched()) {
         var key = new Key(wallet, alias.key(0));
         if (!holders.containsKey(key) && !asked.containsKey(key) && books.hasEntry(wallet, key.key())) {
-          books.search(wallet, key.key()).ifPresent(it -> asked.put(key, it));
+          books.searchLedger(wallet, key.key()).ifPresent(it -> asked.put(key, it));
         }
       }
     }
   }
 
   /** The keys that the transaction's order must claim. Throws CancellationException if it has a twin. */
-  List<Key> keysFor(Copy copy, boolean isToBeRejected) throws IOException, InterruptedException {
-    earlier.objectionTo(copy, isToBeRejected).ifPresent(Aliases::holdBack);
+  List<Key> keysFor(Copy copy) throws IOException, InterruptedException {
+    earlier.objectionTo(copy).ifPresent(Aliases::holdBack);
     var keys = new ArrayList<Key>();
     for (Alias alias : Alias.allOf(copy.ids(), copy.sum())) {
       for (Address wallet : books.searched()) {
-        nextKey(copy, alias, wallet, isToBeRejected).filter(it -> books.claimed().contains(wallet)).ifPresent(keys::add);
+        nextKey(copy, alias, wallet).filter(it -> books.claimed().contains(wallet)).ifPresent(keys::add);
       }
     }
     return keys;
   }
 
-  private Optional<Key> nextKey(Copy copy, Alias alias, Address wallet, boolean isToBeRejected)
-      throws IOException, InterruptedException {
+  private Optional<Key> nextKey(Copy copy, Alias alias, Address wallet) throws IOException, InterruptedException {
     boolean isCovered = false;
     for (int number = 0; ; number++) {
       var key = new Key(wallet, alias.key(number));
@@ -70,20 +69,20 @@ final class Aliases {
       if (holder == null) {
         continue;
       }
-      // Any other holder may stand for later payments too, of which nothing is known.
-      boolean isAlone = holder.isKeyedBy(alias);
-      if (holder.isTwinOf(copy, alias) && !(isAlone && holder.letsPass(copy, alias, isToBeRejected))) {
+      // A holder may stand for later payments too, of which nothing is known.
+      if (holder.isTwinOf(copy, alias)) {
         holdBack(holder.objection());
       }
-      isCovered |= holder.hasTheSameKindsOfIds(copy) && holder.stopsEveryPayment(alias);
+      isCovered |= holder.hasTheSameKindsOfIds(copy);
     }
   }
 
   private boolean isTaken(Key key) throws IOException, InterruptedException {
     // A key that only this folder knows is free for other gateways, so no order may pass over it.
+    // And the folder's undone answer must not hide whoever holds the key now.
     if (!holders.containsKey(key) && books.hasEntry(key.wallet(), key.key())) {
       Book.Found early = asked.remove(key);
-      Optional<Book.Found> found = early == null ? books.search(key.wallet(), key.key()) : Optional.of(early);
+      Optional<Book.Found> found = early == null ? books.searchLedger(key.wallet(), key.key()) : Optional.of(early);
       if (found.isPresent()) {
         holders.put(key, found.get().await().record().map(Precedent::of));
       }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import tidewater.Address;
+import tidewater.Answer;
 import tidewater.Book;
 import tidewater.ForbiddenException;
 import tidewater.NoReceiptException;
@@ -21,6 +22,7 @@ import tidewater.Wallet;
 final class Books {
   private static final String LOSS = "the members have accepted a loss; give it again";
 
+  final Reading reading = new Reading();
   private final Bank bank;
   private final List<Address> searched = new ArrayList<>();
   private final List<Address> claimed;
@@ -48,14 +50,14 @@ final class Books {
   }
 
   void catchUp() throws IOException, InterruptedException {
-    Reading.patiently(bank.outbox().book(searched.get(0))::catchUp);
+    reading.patiently(bank.outbox().book(searched.get(0))::catchUp);
     catchUpOthers();
   }
 
   void catchUpOthers() throws IOException, InterruptedException {
     for (Address wallet : searched.subList(1, searched.size())) {
       try {
-        Reading.patiently(bank.outbox().book(wallet)::catchUp);
+        reading.patiently(bank.outbox().book(wallet)::catchUp);
       } catch (ForbiddenException closed) {
         throw new CancellationException("give other_wallets the key file of " + wallet);
       }
@@ -72,7 +74,7 @@ final class Books {
   /** A rejection that only this folder knows must stop other gateways too, even if this run pays nothing. */
   void carryOver() throws IOException, InterruptedException {
     for (Address wallet : claimed) {
-      Reading.patiently(bank.outbox().book(wallet)::carryOver);
+      reading.patiently(bank.outbox().book(wallet)::carryOver);
     }
   }
 
@@ -82,7 +84,7 @@ final class Books {
    */
   void openGroupWallets() throws NoReceiptException, IOException, InterruptedException {
     for (Wallet wallet : bank.payer().claimants().subList(1, claimed.size())) {
-      if (!Reading.patientlyGet(bank.outbox().book(wallet.address())::isOpen)) {
+      if (!reading.patientlyGet(bank.outbox().book(wallet.address())::isOpen)) {
         Order note = bank.client().note(wallet, Reference.random());
         bank.outbox().submit(note, it -> it.signedBy(wallet.signer()));
       }
@@ -93,9 +95,19 @@ final class Books {
     return bank.outbox().book(wallet).hasEntry(key);
   }
 
+  /** The final answer for a transaction's own key, from all the wallets. It is in the folder before it is given. */
+  Optional<Reading.Question<Answer>> lookUp(Reference key) throws IOException, InterruptedException {
+    Optional<Address> group = claimed.stream().skip(1).findFirst();
+    return patiently(() -> bank.outbox().lookUp(key, searched, group).map(it -> it::await));
+  }
+
   Optional<Book.Found> search(Address wallet, Reference key) throws IOException, InterruptedException {
-    Optional<Book.Found> found = Reading.patientlyGet(() -> bank.outbox().book(wallet).search(key));
-    return found.map(it -> () -> awaitOrSearchAgain(it, wallet, key));
+    return this.<Book.Use>patiently(() -> bank.outbox().book(wallet).search(key).map(it -> it::await)).map(it -> it::ask);
+  }
+
+  /** Leaves out what only the folder knows. */
+  Optional<Book.Found> searchLedger(Address wallet, Reference key) throws IOException, InterruptedException {
+    return this.<Book.Use>patiently(() -> bank.outbox().book(wallet).searchLedger(key).map(it -> it::await)).map(it -> it::ask);
   }
 
   /** A payment from any of the wallets counts before a rejection. */
@@ -116,12 +128,12 @@ final class Books {
     };
   }
 
-  private Book.Use awaitOrSearchAgain(Book.Found found, Address wallet, Reference key) throws IOException, InterruptedException {
-    var first = new ArrayList<>(List.of(found));
-    return Reading.patientlyGet(
-        () -> {
-          Optional<Book.Found> next = first.isEmpty() ? bank.outbox().book(wallet).search(key) : Optional.of(first.remove(0));
-          return next.orElseThrow(() -> new CancellationException(LOSS)).await();
-        });
+  /** If the record of what it has found cannot be fetched, it searches again. */
+  private <T> Optional<Reading.Question<T>> patiently(Reading.Question<Optional<Reading.Question<T>>> search)
+      throws IOException, InterruptedException {
+    return reading.patientlyGet(search).map(found -> () -> {
+      var first = new ArrayList<>(List.of(found));
+      return reading.patientlyGet(() -> (first.isEmpty() ? search.ask().orElseThrow(() -> new CancellationException(LOSS)) : first.remove(0)).ask());
+    });
   }
 }

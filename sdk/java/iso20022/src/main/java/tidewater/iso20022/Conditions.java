@@ -8,8 +8,10 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.OffsetTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 
 /**
@@ -55,11 +57,23 @@ record Conditions(
     }
   }
 
-  /** Throws IllegalArgumentException unless {@code paid} may buy {@code bought}, to its last digit. */
+  /** Whether it says what the creditor must get in an exchange. */
+  boolean bindsThePrice() {
+    return credit.isPresent() || rate.isPresent();
+  }
+
+  /**
+   * Throws IllegalArgumentException unless {@code paid} may buy {@code bought}, to its last digit. A rate is
+   * what one unit of {@code paid} buys. One that fits only upside down is a CancellationException, since
+   * nothing tells whether the sender has inverted it or the provider.
+   */
   void checkExchange(BigDecimal paid, BigDecimal bought) {
     String instead = ": the creditor would get " + bought.toPlainString();
     check(credit.orElse(bought).compareTo(bought) == 0, "InstdAmt cannot be met" + instead);
     check(rate.isEmpty() || buys(paid, rate.get(), bought), "XchgRate cannot be met" + instead);
+    if (credit.isEmpty() && rate.isPresent() && !isAbout(paid.multiply(rate.get()), bought)) {
+      throw new CancellationException("XchgRate or the price is upside down; have one corrected" + instead);
+    }
   }
 
   /**
@@ -78,8 +92,9 @@ record Conditions(
     }
   }
 
+  /** Whether its day had begun in no time zone by then. A copy may have gained or lost its offset. */
   static boolean isDatedAfter(Part transaction, Instant time) {
-    return soundDay(transaction).filter(it -> it.toInstant().isAfter(time)).isPresent();
+    return soundDay(transaction).filter(it -> it.withOffsetSameLocal(ZoneOffset.MAX).toInstant().isAfter(time)).isPresent();
   }
 
   private static Optional<OffsetDateTime> soundDay(Part transaction) {
@@ -128,7 +143,11 @@ record Conditions(
   /** The standard does not say which currency is the unit. */
   private static boolean buys(BigDecimal paid, BigDecimal rate, BigDecimal bought) {
     return Stream.of(paid.multiply(rate), paid.divide(rate, MathContext.DECIMAL128))
-        .anyMatch(it -> it.subtract(bought).abs().compareTo(bought.ulp()) < 0);
+        .anyMatch(it -> isAbout(it, bought));
+  }
+
+  private static boolean isAbout(BigDecimal exact, BigDecimal rounded) {
+    return exact.subtract(rounded).abs().compareTo(rounded.ulp()) < 0;
   }
 
   private static boolean wasExchanged(Part it, Money instructed, BigDecimal rate, Money paid) {

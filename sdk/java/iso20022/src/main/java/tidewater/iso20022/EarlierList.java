@@ -64,7 +64,7 @@ record EarlierList(Bank bank, Address wallet) {
     return all.stream().filter(isWanted).toList();
   }
 
-  private static Optional<Entry> entryOf(LogRecord debit, Map<String, Currency> currencies) {
+  static Optional<Entry> entryOf(LogRecord debit, Map<String, Currency> currencies) {
     Order order = debit.transfer().order();
     Precedent it = Precedent.of(debit);
     if (!(order.action() instanceof Action.Pay) || !Part.matches(it.reference(), Instruction.REFERENCE) || !Memo.hasItsSize(it.memo())) {
@@ -76,7 +76,7 @@ record EarlierList(Bank bank, Address wallet) {
   }
 
   /** The last line is a checksum of the fingerprint and all other lines. */
-  private static Optional<List<Entry>> load(Path file, Bytes fingerprint, Predicate<Entry> isWanted) {
+  static Optional<List<Entry>> load(Path file, Bytes fingerprint, Predicate<Entry> isWanted) {
     var checksum = new CRC32();
     checksum.update(fingerprint.toArray());
     var entries = new ArrayList<Entry>();
@@ -94,7 +94,7 @@ record EarlierList(Bank bank, Address wallet) {
     return Optional.empty();
   }
 
-  private static void save(Path file, Bytes fingerprint, List<Entry> entries) {
+  static void save(Path file, Bytes fingerprint, List<Entry> entries) {
     var checksum = new CRC32();
     checksum.update(fingerprint.toArray());
     Path scratch = file.resolveSibling(".tmp" + Reference.random().bytes());

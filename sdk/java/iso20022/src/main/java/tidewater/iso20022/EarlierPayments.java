@@ -2,6 +2,8 @@ package tidewater.iso20022;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,10 +22,17 @@ import tidewater.iso20022.EarlierList.Entry;
  * alias, so the aliases are worked out from their memos.
  */
 final class EarlierPayments {
+  private static final String MAY_HAVE_LOST_ITS_UETR = "an older gateway had these details with a UETR; give it that one or, if it is new, a new one";
+  private static final String MAY_HAVE_OTHER_IDS = "an older gateway had these details; give it its old ids or, if it is new, new ids and a later date";
+  /** How long before its payment a transaction is taken to be dated, at most. Each day costs a few hashes. */
+  private static final int LIKELY_AGE_DAYS = 31;
+
   private final Bank bank;
   private final Books books;
   /** The shelves on which the message's transactions will look. Nothing else stays in memory. */
   private final Set<Shelf> wanted = new HashSet<>();
+  /** Whether a gateway that claims nothing can still pay, and the message may have a twin of its payments. */
+  private final boolean needsLateOnes;
   private Map<Shelf, List<Precedent>> shelves;
   private String failure;
 
@@ -33,39 +42,50 @@ final class EarlierPayments {
   EarlierPayments(Bank bank, Books books, List<Copy> copies) {
     this.bank = bank;
     this.books = books;
+    this.needsLateOnes = bank.client().genesis().isReadByFirstReleases() && copies.stream().anyMatch(it -> !it.hasUetr());
     copies.forEach(it -> wanted.addAll(shelvesOfTwins(it)));
   }
 
   /** Throws CancellationException until a {@link Notices notice} has opened the books, since an older gateway can pay until then. */
-  Optional<String> objectionTo(Copy copy, boolean isToBeRejected) throws InterruptedException {
+  Optional<String> objectionTo(Copy copy) throws InterruptedException {
     Map<Shelf, List<Precedent>> all = shelves();
     for (Shelf shelf : all.isEmpty() ? List.<Shelf>of() : shelvesOfTwins(copy)) {
       for (Precedent it : all.getOrDefault(shelf, List.of())) {
         boolean showsIds = !shelf.alias.id().isEmpty();
-        if (showsIds ? isInTheWay(it, copy, shelf.alias, isToBeRejected) : mayBeInTheWay(it, copy, isToBeRejected)) {
-          return Optional.of(showsIds ? it.objection() : "an older gateway had these details; give it its old ids or, if it is new, a later date");
+        if (showsIds ? isInTheWay(it, copy, shelf.alias) : mayBeInTheWay(it, copy)) {
+          return Optional.of(showsIds ? it.objection() : it.hasUetr() ? MAY_HAVE_LOST_ITS_UETR : MAY_HAVE_OTHER_IDS);
         }
       }
     }
     return Optional.empty();
   }
 
-  private boolean isInTheWay(Precedent it, Copy copy, Alias alias, boolean isToBeRejected) {
+  private boolean isInTheWay(Precedent it, Copy copy, Alias alias) {
     return it.isTwinOf(copy, alias)
-        && !it.letsPass(copy, alias, isToBeRejected)
         && (!alias.sum().equals(EarlierList.ANY_SUM) || bank.memos().mayHaveItsSum(copy, it.reference(), it.memo()));
   }
 
   /** Its ids show only in its reference, and in one hash of its EndToEndId and, without a UETR, its date. */
-  private boolean mayBeInTheWay(Precedent it, Copy copy, boolean isToBeRejected) {
+  private boolean mayBeInTheWay(Precedent it, Copy copy) {
     Part transaction = copy.transaction();
-    if (it.reference().equals(copy.reference()) || !it.isPaid() && isToBeRejected) {
+    if (it.reference().equals(copy.reference())) {
       return false;
+    } else if (Instruction.standIns(transaction, "PmtId/TxId", "PmtId/EndToEndId").contains(it.reference())) {
+      return true;
     }
-    return Instruction.standIns(transaction, "PmtId/TxId").contains(it.reference())
-        || !Conditions.isDatedAfter(transaction, it.time())
-            && (Instruction.standIns(transaction, "PmtId/EndToEndId").contains(it.reference())
-                || bank.memos().mayHaveItsTerms(copy, it.reference(), it.memo(), it.hasUetr()));
+    // Without a date to end it, one payment would hold that amount between those accounts for ever.
+    return bank.memos().mayHaveItsTerms(copy, it.reference(), it.memo(), it.hasUetr())
+        && (it.hasUetr()
+            || !Conditions.isDatedAfter(transaction, it.time())
+            || !copy.ids().hasTransaction() && bank.memos().hasItsEndToEndId(copy, it.reference(), it.memo(), likelyDates(it, transaction)));
+  }
+
+  /** How it may have spelt its date: not at all, or as a day near its payment, with the offset of the copy's or none. */
+  private static List<String> likelyDates(Precedent it, Part copy) {
+    LocalDate paid = LocalDate.ofInstant(it.time(), ZoneOffset.UTC);
+    var offsets = Stream.of("", "Z", Instruction.date(copy).replaceFirst("^[0-9-]{10}", "")).distinct().toList();
+    var days = paid.minusDays(LIKELY_AGE_DAYS).datesUntil(paid.plusDays(2));
+    return Stream.concat(Stream.of(""), days.flatMap(day -> offsets.stream().map(offset -> day + offset))).toList();
   }
 
   /** A shelf says which ids its payments have, so that thousands with one EndToEndId need not meet each other. */
@@ -107,11 +127,13 @@ final class EarlierPayments {
   private Map<Shelf, List<Precedent>> read() throws IOException, InterruptedException {
     var found = new HashMap<Shelf, List<Precedent>>();
     for (Address wallet : books.searched()) {
-      if (books.claimed().contains(wallet) && !Reading.patientlyGet(bank.outbox().book(wallet)::isOpen)) {
+      if (books.claimed().contains(wallet) && !books.reading.patientlyGet(bank.outbox().book(wallet)::isOpen)) {
         throw new CancellationException("the book of " + wallet + " is not open; give it again");
       }
       var list = new EarlierList(bank, wallet);
-      for (Entry entry : Reading.patientlyGet(() -> list.read(it -> shelvesOf(it).findAny().isPresent()))) {
+      var entries = new ArrayList<>(books.reading.patientlyGet(() -> list.read(it -> shelvesOf(it).findAny().isPresent())));
+      entries.addAll(needsLateOnes ? books.reading.patientlyGet(new LateList(bank, wallet)::read) : List.of());
+      for (Entry entry : entries) {
         shelvesOf(entry).forEach(shelf -> found.computeIfAbsent(shelf, it -> new ArrayList<>()).add(entry.precedent()));
       }
     }

@@ -6,10 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +21,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +40,9 @@ import tidewater.Transfer;
  * signs last, so no other firm ever holds an order that it could submit.
  */
 final class Exchange implements Firms {
+  /** With the currencies that are paid and bought, the name of a setting. */
+  static final String LEAST_RATE = "provider.least_rate.";
+
   /** The connector gives a firm 10 s, after up to 10 s for its turn. */
   private static final Duration PATIENCE = Duration.ofSeconds(25);
   /** Whoever fails after so long has hung. It is then left alone, or each transaction would wait for it anew. */
@@ -48,6 +57,7 @@ final class Exchange implements Firms {
   private final String url;
   private final String token;
   private final Optional<String> provider;
+  private final Map<String, BigDecimal> leastRates;
   private final Map<String, Address> wallets = new HashMap<>();
   private final Map<Address, List<Party>> signers = new HashMap<>();
   /** By the firm's wallet. The bank's own stands for its connector. */
@@ -59,18 +69,25 @@ final class Exchange implements Firms {
    * Reads the directory. Throws CancellationException if the connector does not give it.
    *
    * @param provider the BIC of the firm that exchanges currencies
+   * @param leastRates by the names of their settings
    */
-  Exchange(Client client, Address own, URI url, String token, Optional<String> provider) throws InterruptedException {
-    boolean isLocal = "http".equals(url.getScheme()) && Part.matches("" + url.getHost(), "localhost|127(\\.[0-9]+){3}|\\[::1]");
+  Exchange(Client client, Address own, URI url, String token, Optional<String> provider, Map<String, BigDecimal> leastRates)
+      throws InterruptedException {
+    boolean isLocal = "http".equals(url.getScheme()) && isOnThisMachine(url);
     check(isLocal || "https".equals(url.getScheme()), "connector.url must be https://, or http:// on this machine");
     this.client = client;
     this.own = own;
     this.url = url.toString().replaceFirst("/*$", "/v1/");
     this.token = token;
     this.provider = provider;
+    this.leastRates = leastRates;
     call("directory", Optional.empty(), Stream.empty()).path("firms").forEach(this::add);
     check(signers.remove(own) != null, "the connector's --directory does not list this bank's wallet");
     check(provider.stream().map(wallets::get).allMatch(signers::containsKey), "provider.bic is no other firm of the directory");
+  }
+
+  static boolean isOnThisMachine(URI url) {
+    return Part.matches("" + url.getHost(), "localhost|127(\\.[0-9]+){3}|\\[::1]");
   }
 
   private void add(JsonNode firm) {
@@ -98,6 +115,17 @@ final class Exchange implements Firms {
       throw declined(quote, true);
     }
     return new Quote(wallets.get(provider.get()), sold.amount(quote.path("amount").asText()));
+  }
+
+  @Override
+  public void checkPrice(Money paid, Money bought, boolean isBound) {
+    String setting = LEAST_RATE + paid.currency() + "." + bought.currency();
+    BigDecimal least = leastRates.get(setting);
+    if (least == null && !isBound) {
+      throw new CancellationException("nothing binds the price; give XchgRate, or set " + setting);
+    } else if (least != null && bought.value().compareTo(paid.value().multiply(least).setScale(bought.usualDigits(), RoundingMode.DOWN)) < 0) {
+      throw new CancellationException("the price is below " + setting + "; try later, or lower that: it buys " + bought);
+    }
   }
 
   @Override
@@ -133,8 +161,10 @@ final class Exchange implements Firms {
     }
     Transfer signed = Transfer.parse(answer.path("order").asText());
     check(signed.id().equals(unsigned.id()), "the connector has returned another order");
-    check(signed.missing().stream().noneMatch(it -> asks(it.wallet())), "the connector has not brought every firm's signature");
-    return own.apply(signed);
+    // The bank's group wallet may be a listed firm too, and signs only here.
+    Transfer complete = own.apply(signed);
+    check(complete.missing().stream().noneMatch(it -> asks(it.wallet())), "the connector has not brought every firm's signature");
+    return complete;
   }
 
   private static Declined declined(JsonNode answer, boolean isFinal) {
@@ -152,12 +182,12 @@ final class Exchange implements Firms {
         throw new CancellationException(silence.message);
       }
     }
-    var request = HttpRequest.newBuilder(URI.create(url + path)).timeout(PATIENCE).header("authorization", "Bearer " + token);
+    var request = HttpRequest.newBuilder(URI.create(url + path)).header("authorization", "Bearer " + token);
     body.ifPresent(it -> request.header("content-type", "application/json").POST(HttpRequest.BodyPublishers.ofString(it.toString())));
     String fault;
     Optional<Address> silent = Optional.of(own);
     try {
-      HttpResponse<byte[]> response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      HttpResponse<byte[]> response = send(request.build());
       JsonNode answer = JSON.readTree(response.body());
       if (response.statusCode() == 200) {
         return answer;
@@ -172,5 +202,20 @@ final class Exchange implements Firms {
       silences.put(silent.get(), new Silence(fault, System.nanoTime()));
     }
     throw new CancellationException(fault);
+  }
+
+  /** A request's own timeout ends with the head of the answer. */
+  private HttpResponse<byte[]> send(HttpRequest request) throws IOException, InterruptedException {
+    var response = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      return response.get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException failure) {
+      throw failure.getCause() instanceof IOException cause ? cause : new IOException(failure.getCause());
+    } catch (TimeoutException silence) {
+      throw new HttpTimeoutException("no whole answer in " + PATIENCE.toSeconds() + " s");
+    } finally {
+      // That drops the connection of an exchange which has not ended.
+      response.cancel(true);
+    }
   }
 }

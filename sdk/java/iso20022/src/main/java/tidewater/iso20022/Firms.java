@@ -27,6 +27,13 @@ interface Firms {
   /** Throws IllegalArgumentException if nobody exchanges these currencies. */
   Quote quoteFor(Amount offered, String wanted) throws InterruptedException;
 
+  /**
+   * Throws CancellationException if the bank has not allowed this price.
+   *
+   * @param isBound whether the transaction itself has
+   */
+  void checkPrice(Money paid, Money bought, boolean isBound);
+
   /** For how long an order may last, if that is limited. */
   Optional<Duration> orderLife();
 

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
 import tidewater.TidewaterException;
 
 /**
@@ -35,6 +36,9 @@ public final class Gateway {
       """
       the setting other_wallets is missing. List every other wallet from which this bank's gateways have \
       ever paid, or their payments could be made again. If there is none, set other_wallets = none""";
+
+  /** A detail may quote another firm, which must add no line to the log. */
+  private static final Pattern CONTROLS = Pattern.compile("\\p{Cc}");
 
   private interface Input<T> {
     T read() throws IOException, InterruptedException;
@@ -129,7 +133,7 @@ public final class Gateway {
     var log = new StringBuilder();
     for (int index = 0; index < statuses.size(); index++) {
       Status status = statuses.get(index);
-      log.append(status.code() + " " + status.detail() + "\n");
+      log.append(status.code() + " " + CONTROLS.matcher(status.detail()).replaceAll(" ") + "\n");
       status.print(report, message.transactions().get(index));
     }
     err.print(log);

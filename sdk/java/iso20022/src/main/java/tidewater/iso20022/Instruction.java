@@ -42,22 +42,29 @@ record Instruction(
   /** Throws IllegalArgumentException if a field is missing, is there twice, or is malformed. */
   static Instruction of(Part it) {
     Fields.check(it);
-    String endToEndId = it.text("PmtId/EndToEndId", ID);
+    String reference = referenceOf(it);
     it.text("ChrgBr", "DEBT|CRED|SHAR|SLEV");
     Agent.of(it, "DbtrAgt");
-    var uetr = it.optional("PmtId/UETR", "(?s).*").map(Instruction::spelling);
-    check(uetr.isEmpty() || Part.matches(uetr.get(), UETR), "PmtId/UETR is not a UUID of version 4");
-    var reference = uetr.or(() -> standIn(it, "PmtId/TxId", "PmtId/EndToEndId"));
-    check(reference.isPresent(), "it needs a UETR, a TxId or an EndToEndId, to be paid only once");
     Money amount = Money.of(it, "IntrBkSttlmAmt");
     return new Instruction(
-        reference.get(),
+        reference,
         amount.value(),
         amount.currency(),
         Agent.of(it, "CdtrAgt").name(),
         it.optional("CdtrAcct/Ccy", Money.CURRENCY).orElse(amount.currency()),
         List.of(name(it, "Dbtr"), number(it, "DbtrAcct"), name(it, "Cdtr"), number(it, "CdtrAcct")),
-        Stream.concat(Stream.of(endToEndId + dateOf(it)), details(it)).toList());
+        Stream.concat(Stream.of(it.text("PmtId/EndToEndId", ID) + dateOf(it)), details(it)).toList());
+  }
+
+  /** Throws IllegalArgumentException if its ids are damaged, or name no payment. */
+  static String referenceOf(Part it) {
+    Fields.check(it.one("PmtId"));
+    it.text("PmtId/EndToEndId", ID);
+    var uetr = it.optional("PmtId/UETR", "(?s).*").map(Instruction::spelling);
+    check(uetr.isEmpty() || Part.matches(uetr.get(), UETR), "PmtId/UETR is not a UUID of version 4");
+    var reference = uetr.or(() -> standIn(it, "PmtId/TxId", "PmtId/EndToEndId"));
+    check(reference.isPresent(), "it needs a UETR, a TxId or an EndToEndId");
+    return reference.get();
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -44,15 +45,33 @@ final class Memo {
   /** That of the EndToEndId, which a date follows where there is no UETR. */
   private static final int ID_PLACE = 8;
   private static final int INSTRUCTED_PLACE = 12;
+  private static final int OTHER_LETTERS_PLACE = -1;
   private static final Set<Integer> BIC_AND_TEXT_PLACES = Set.of(BIC_PLACE, 4, 6, 9, 10, 11);
   private static final Pattern OFFSET = Pattern.compile("(?<=\n[0-9-]{10})(Z|[+-][0-9:]{5})\\z");
 
   private final ThreadLocal<Mac> macs;
+  private final boolean isExposed;
 
-  /** Throws IllegalArgumentException if the salt is empty. */
   Memo(String salt) {
+    this(salt, false);
+  }
+
+  /**
+   * Throws IllegalArgumentException if the salt is empty.
+   *
+   * @param isExposed whether another firm could guess the salt. It then serves only to recognize old memos
+   */
+  Memo(String salt, boolean isExposed) {
     Part.check(!salt.isEmpty(), "the setting salt is empty");
-    macs = ThreadLocal.withInitial(() -> mac(salt));
+    this.macs = ThreadLocal.withInitial(() -> mac(salt));
+    this.isExposed = isExposed;
+  }
+
+  /** Comes before a memo is sent to the ledger. */
+  void checkIsSecret() {
+    if (isExposed) {
+      throw new CancellationException("others can guess the salt; set 32 random characters as the salt, and a new outbox");
+    }
   }
 
   /** An order's memo, without the hash of its details. */
@@ -68,6 +87,14 @@ final class Memo {
     List<String> terms = it.withBic(Bic.of(it.creditorBic())).termsAndPurpose();
     var folded = IntStream.range(0, terms.size()).mapToObj(at -> folded(at, terms.get(at)));
     return copy.ids().after(hashes(it.normalized(), folded.toList()));
+  }
+
+  /** The gateway of protocol version 6 began the memo with a tag if a name had letters beyond ASCII. */
+  List<Bytes> asVersion6Had(Copy copy) {
+    Bytes memo = of(copy);
+    byte[] tagged = memo.toArray();
+    System.arraycopy(tag(copy.reference(), OTHER_LETTERS_PLACE, ""), 0, tagged, 0, TAG_BYTES);
+    return List.of(memo, Bytes.of(tagged));
   }
 
   /** The memo without ids, as earlier releases made it. */
@@ -182,16 +209,11 @@ final class Memo {
     return hidesItsTerms(copy, reference, memo) || agreesButFor(ignored.collect(Collectors.toSet()), copy, reference, memo);
   }
 
-  /** As {@link #agreesButForNames} under its own key, but one of the two lacks the EndToEndId or the date. */
-  boolean agreesButForALostId(Copy copy, Bytes memo) {
-    Part it = copy.transaction();
-    var undated = Instruction.texts(it, "PmtId/EndToEndId").flatMap(id -> spellings(copy, ID_PLACE, id + "\n", true));
-    boolean lacksOne =
-        !copy.ids().hasEndToEnd()
-            || Ids.in(memo).filter(ids -> !ids.hasEndToEnd()).isPresent()
-            || Ids.in(memo).filter(ids -> !copy.hasUetr() && ids.endToEnd().equals(copy.ids().endToEnd())).isPresent()
-                && (Instruction.date(it).isEmpty() || hasTag(memo, copy.reference(), ID_PLACE, undated));
-    return lacksOne && !hidesItsTerms(copy, copy.reference(), memo) && mayHaveItsTerms(copy, copy.reference(), memo, false);
+  /** For a memo without ids, of a payment without a UETR. It has one hash of the EndToEndId and the date. */
+  boolean hasItsEndToEndId(Copy copy, String reference, Bytes memo, List<String> dates) {
+    var ids = Instruction.texts(copy.transaction(), "PmtId/EndToEndId").flatMap(it -> Stream.of(it, Instruction.composed(it), Spelling.plain(it)));
+    var terms = ids.distinct().filter(Instruction::isProvided).flatMap(id -> dates.stream().map(date -> Instruction.composed(id + "\n" + date)));
+    return hasTag(memo, reference, ID_PLACE, terms);
   }
 
   boolean mayHaveItsSum(Copy copy, String reference, Bytes memo) {

@@ -77,7 +77,7 @@ final class Notices {
   private Instant giveAnew() throws NoReceiptException, IOException, InterruptedException {
     bank.wallets().enrol();
     books.openGroupWallets();
-    long period = periodOf(Reading.patientlyGet(() -> Clocks.readLedger(bank).time()));
+    long period = periodOf(books.reading.patientlyGet(() -> Clocks.readLedger(bank).time()));
     // A gateway that is refused must leave no notice, or it would stop the one that is paying.
     checkOthers(period);
     Address own = books.claimed().get(0);

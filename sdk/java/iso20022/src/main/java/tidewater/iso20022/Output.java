@@ -71,7 +71,7 @@ final class Output {
     var xml = new StringBuilder();
     for (int character : text.codePoints().toArray()) {
       boolean isControl = character < ' ' && "\t\n\r".indexOf(character) < 0;
-      boolean isInXml = !isControl && Character.getType(character) != Character.SURROGATE;
+      boolean isInXml = !isControl && Character.getType(character) != Character.SURROGATE && character != 0xfffe && character != 0xffff;
       if (' ' <= character && character <= '~' && "<>&\"".indexOf(character) < 0) {
         xml.appendCodePoint(character);
       } else {

@@ -68,6 +68,7 @@ final class Payer {
     if (!isExchange) {
       return List.of(new Leg(address(), payee, amount));
     }
+    firms.get().checkPrice(paid, Money.of(client, bought), conditions.bindsThePrice());
     Address middle = quote.provider();
     return List.of(new Leg(address(), middle, amount), new Leg(middle, payee, bought));
   }

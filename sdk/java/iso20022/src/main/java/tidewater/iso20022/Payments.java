@@ -2,12 +2,15 @@ package tidewater.iso20022;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
+import tidewater.Action;
 import tidewater.Address;
+import tidewater.Answer;
 import tidewater.Book;
 import tidewater.Bytes;
 import tidewater.Leg;
@@ -25,6 +28,9 @@ import tidewater.Transfer;
  * Pays the transactions of one pacs.008. A transaction's UETR is its key in the bank's book, and only an
  * entry there gives a final status. To reject a transaction, the gateway sends a note under that key, and
  * the ledger decides between the note and any other gateway's payment.
+ *
+ * <p>Whatever may be a copy of a paid transaction is neither paid nor rejected: one under a paid key, a twin,
+ * and one whose ids or amount are too damaged to look for its twins.
  */
 final class Payments implements Batch.Starter<Payments.Item> {
   /** A transaction loses a race only when a key gets used, and it has few. */
@@ -80,18 +86,22 @@ final class Payments implements Batch.Starter<Payments.Item> {
   List<Status> settle(Batch batch) throws IOException, InterruptedException {
     books.catchUp();
     books.carryOver();
-    var statuses = new Status[items.size()];
+    var places = new ArrayList<Integer>();
+    var ended = new ArrayList<Status>();
     for (boolean isSound : List.of(true, false)) {
-      var places = IntStream.range(0, items.size()).filter(it -> (items.get(it).fault == null) == isSound).boxed().toList();
-      var ended =
+      var next = IntStream.range(0, items.size()).filter(it -> (items.get(it).fault == null) == isSound).boxed().toList();
+      places.addAll(next);
+      ended.addAll(
           batch.settle(
               bank.outbox(),
-              places.stream().map(items::get).toList(),
+              next.stream().map(items::get).toList(),
               it -> it.copy.references().isEmpty() ? new Object() : it.copy.references(),
               it -> Alias.allOf(it.copy.ids(), it.copy.sum()),
-              this);
-      IntStream.range(0, places.size()).forEach(at -> statuses[places.get(at)] = ended.get(at));
+              this));
     }
+    var statuses = new Status[items.size()];
+    var told = Status.eachPaymentOnce(ended, "only new ids").iterator();
+    places.forEach(it -> statuses[it] = told.next());
     return marks.note(batch, items.stream().map(Item::copy).toList(), Arrays.asList(statuses));
   }
 
@@ -146,11 +156,14 @@ final class Payments implements Batch.Starter<Payments.Item> {
       return Settlement.ended(Status.pending("it has several UETRs, and each could be paid; give it one"));
     }
     Optional<Instant> until = notices.until();
-    for (String reference : copy.references()) {
-      Optional<Book.Found> used = books.search(Reference.of(reference));
-      if (used.isPresent()) {
-        return () -> judge(item, used.get().await());
-      }
+    if (copy.references().isEmpty()) {
+      // Earlier releases rejected such a one. Without an alias, nothing tells it from any other of that amount.
+      boolean wasRejected = !Alias.allOf(copy.ids(), copy.sum()).isEmpty() && isRejectedAside(item);
+      return Settlement.ended(wasRejected ? Status.rejected(new Refusal(Status.NARRATIVE, item.fault)) : Status.pending(damageOf(item).orElseThrow()));
+    }
+    Optional<Reading.Question<Answer>> used = books.lookUp(Reference.of(copy.reference()));
+    if (used.isPresent()) {
+      return () -> judge(item, used.get().ask());
     }
     Plan plan = planFor(item);
     if (plan.delay != null) {
@@ -159,25 +172,46 @@ final class Payments implements Batch.Starter<Payments.Item> {
       // The other wallets' books are read again for the notice, and may have its key by then.
       notices.give();
       return attempt(item, group);
-    } else if (copy.reference().isEmpty()) {
-      return rejectAside(item, plan.refusal, group);
     }
     return plan.refusal != null ? reject(item, copy.reference(), plan.refusal, until.get(), group) : pay(item, plan.legs, until.get(), group);
   }
 
+  /** Why its twins cannot be looked for. An alias is made of an id and an amount that could have been paid. */
+  private Optional<String> damageOf(Item item) throws InterruptedException {
+    try {
+      Part transaction = item.copy.transaction();
+      if (item.fault != null) {
+        Instruction.referenceOf(transaction);
+        transaction.optional("PmtId/TxId", Instruction.ID);
+      }
+      Money sum = item.fault == null ? item.copy.instruction().orElseThrow().money() : Money.of(transaction, "IntrBkSttlmAmt");
+      bank.client().currency(sum.currency()).amount(sum.value());
+      Part.check(sum.value().signum() > 0, "the amount is zero");
+      return Optional.empty();
+    } catch (IllegalArgumentException damage) {
+      return Optional.of("it may be a damaged copy; correct it: " + damage.getMessage());
+    }
+  }
+
   private Plan planFor(Item item) throws IOException, InterruptedException {
-    if (item.fault != null) {
+    Copy copy = item.copy;
+    // An accepted loss may have freed the key under which an earlier release said AM05.
+    boolean wasRejected =
+        item.fault == null && (bank.rejections().holdsOneOf(copy, bank.memos()) || books.search(Reference.of(asideKeyOf(item))).isPresent());
+    Optional<String> damage = wasRejected ? Optional.empty() : damageOf(item);
+    if (damage.isPresent()) {
+      return new Plan(null, null, damage.get());
+    } else if (item.fault != null) {
       return Plan.toReject(new Refusal(Status.NARRATIVE, item.fault));
     } else if (clocks.havePassed(item.conditions.latest())) {
       return Plan.toReject(Refusal.TOO_LATE);
+    } else if (wasRejected) {
+      return Plan.toReject(Refusal.REJECTED_BEFORE);
     }
-    Copy copy = item.copy;
     Instruction it = copy.instruction().orElseThrow();
-    // An accepted loss may have freed the key for which it got AM05.
-    boolean wasRejected = bank.rejections().holdsOneOf(copy, bank.memos()) || books.search(Reference.of(asideKeyOf(item))).isPresent();
     Optional<String> untimely = clocks.objectionTo(item.conditions);
     Agent debtor = Agent.of(copy.transaction(), "DbtrAgt");
-    if (untimely.isPresent() && !wasRejected) {
+    if (untimely.isPresent()) {
       return new Plan(null, null, untimely.get());
     } else if (bank.bic().isEmpty() && debtor.names().stream().noneMatch(bank.banks()::containsKey)) {
       return new Plan(null, null, "DbtrAgt may be another bank; name this one in the setting bic");
@@ -186,8 +220,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
       Part.check(bank.mayBe(debtor), "DbtrAgt is not this bank");
       Optional<Address> creditor = Agent.of(copy.transaction(), "CdtrAgt").wallet(bank.banks()::get);
       Part.check(creditor.isPresent(), "no wallet is known for " + it.creditorBic());
-      List<Leg> legs = bank.payer().legs(creditor.get(), it.money(), it.creditorCurrency(), item.conditions);
-      return wasRejected ? Plan.toReject(Refusal.REJECTED_BEFORE) : new Plan(legs, null, null);
+      return new Plan(bank.payer().legs(creditor.get(), it.money(), it.creditorCurrency(), item.conditions), null, null);
     } catch (IllegalArgumentException error) {
       return Plan.toReject(new Refusal(Status.NARRATIVE, error.getMessage()));
     } catch (Firms.Declined noQuote) {
@@ -199,7 +232,8 @@ final class Payments implements Batch.Starter<Payments.Item> {
       throws NoReceiptException, IOException, InterruptedException {
     Copy copy = item.copy;
     Reference reference = Reference.of(copy.reference());
-    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(copy, false));
+    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(copy));
+    bank.memos().checkIsSecret();
     if (marks.showARejectedTwinOf(copy)) {
       return Settlement.ended(Status.pending(Refusal.MAY_REPEAT));
     }
@@ -227,7 +261,8 @@ final class Payments implements Batch.Starter<Payments.Item> {
   private Settlement reject(Item item, String key, Refusal refusal, Instant until, Outbox.Group group)
       throws NoReceiptException, IOException, InterruptedException {
     Reference reference = Reference.of(key);
-    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(item.copy, true));
+    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(item.copy));
+    bank.memos().checkIsSecret();
     Order note = bank.payer().note(reference, new Rejection(refusal.reason(), item.terms).memo());
     Outbox.Started started = group.add(note, others, it -> bank.payer().signAlone(checked(it, until)));
     return () -> {
@@ -245,15 +280,20 @@ final class Payments implements Batch.Starter<Payments.Item> {
     return unsigned;
   }
 
-  /** For one that has no key of its own to use up. Its aliases must still stop a repeat with other ids. */
+  /** For one whose key is used up already. Its aliases must still stop a repeat with other ids. */
   private Settlement rejectAside(Item item, Refusal refusal, Outbox.Group group)
       throws NoReceiptException, IOException, InterruptedException {
     String key = asideKeyOf(item);
-    Optional<Book.Found> noted = books.search(Reference.of(key));
-    if (noted.isEmpty()) {
+    if (books.search(Reference.of(key)).isEmpty()) {
       return reject(item, key, refusal, notices.give(), group);
     }
-    return () -> noted.get().await().record().isPresent() || marks.areNoted(item.copy) ? Status.rejected(refusal) : Status.pending(Refusal.MAY_REPEAT);
+    return () -> isRejectedAside(item) ? Status.rejected(refusal) : Status.pending(Refusal.MAY_REPEAT);
+  }
+
+  /** If a loss has undone the note, only its marks have kept its twins from being paid. */
+  private boolean isRejectedAside(Item item) throws IOException, InterruptedException {
+    Optional<Book.Found> noted = books.search(Reference.of(asideKeyOf(item)));
+    return noted.isPresent() && (noted.get().await().record().isPresent() || marks.areNoted(item.copy));
   }
 
   private String asideKeyOf(Item item) {
@@ -261,39 +301,88 @@ final class Payments implements Batch.Starter<Payments.Item> {
     return Instruction.referenceFrom(Bytes.fromText(copy.sum() + copy.ids().after(Memo.nameOf(item.terms))).sha256(), copy.hasUetr());
   }
 
-  /** The status of a transaction whose key this transfer has used up. */
-  private Status judge(Item item, Book.Use use) throws NoReceiptException, IOException, InterruptedException {
-    Copy copy = item.copy;
-    if (use.record().isEmpty()) {
+  /** The status of a transaction whose key is used up. */
+  private Status judge(Item item, Answer answer) throws NoReceiptException, IOException, InterruptedException {
+    Optional<LogRecord> record = answer.use().record();
+    return switch (answer.kind()) {
+      case APPLIED -> judgeByPayment(item, record.orElseThrow());
+      case REJECTED, CANCELLED -> judgeByRejection(item, record.orElseThrow());
       // The loss has taken its aliases away, so a twin may have been paid since.
-      return alone(own -> rejectAside(item, Refusal.REJECTED_BEFORE, own)).await();
+      case UNDONE -> alone(own -> rejectAside(item, Refusal.REJECTED_BEFORE, own)).await();
+      case HELD, CONFLICT -> answer.use().isPaid() ? judgeByOutsider(item, record.orElseThrow()) : judgeByRejection(item, record.orElseThrow());
+    };
+  }
+
+  /** No difference proves that it is another payment, since any field of a copy may have changed. */
+  private Status judgeByPayment(Item item, LogRecord payment) throws NoReceiptException, IOException, InterruptedException {
+    Order order = payment.transfer().order();
+    if (likeness.isOf(item.copy, order)) {
+      return Status.settled(payment.receipt());
     }
-    LogRecord holder = use.record().get();
+    boolean hasAnotherSalt = Memo.showsASalt(order) && !bank.memos().hasMade(order);
+    return doubt(item, hasAnotherSalt ? "this UETR was paid with another salt; put that back in the settings" : Refusal.KEY_IS_PAID);
+  }
+
+  /** Its memo is no proof, since whoever has seen an order can copy that. */
+  private Status judgeByOutsider(Item item, LogRecord transfer) throws NoReceiptException, IOException, InterruptedException {
+    Order order = transfer.transfer().order();
+    boolean mayBeOwn = order.action() instanceof Action.Pay && likeness.isOf(item.copy, order);
+    return doubt(item, mayBeOwn ? "if it is yours, list in other_wallets: " + Credits.first(order).from() : Refusal.KEY_IS_TAKEN);
+  }
+
+  /** Pending, unless an earlier release has rejected it. */
+  private Status doubt(Item item, String why) throws NoReceiptException, IOException, InterruptedException {
+    if (item.fault == null && wasToldAm05(item)) {
+      return Status.rejected(Refusal.UETR_IN_USE);
+    } else if (item.fault == null && bank.rejections().holdsOneOf(item.copy, bank.memos())) {
+      return alone(own -> rejectAside(item, Refusal.UETR_IN_USE, own)).await();
+    }
+    return Status.pending(why);
+  }
+
+  /** By an earlier release, under a key of its own. That of a note does not show the creditor's bank, but its memo does. */
+  private boolean wasToldAm05(Item item) throws IOException, InterruptedException {
+    for (Bytes memo : bank.memos().asVersion6Had(item.copy)) {
+      if (books.search(Reference.of(Instruction.referenceFrom(memo.sha256(), item.copy.hasUetr()))).isPresent()) {
+        return true;
+      }
+    }
+    if (!isRejectedAside(item)) {
+      return false;
+    }
+    Optional<LogRecord> note = books.search(Reference.of(asideKeyOf(item))).orElseThrow().await().record();
+    return note.flatMap(it -> Rejection.of(it.transfer().order())).stream().allMatch(it -> likeness.mayBeOf(item.copy, it.terms()));
+  }
+
+  /** Nothing can be paid under this key. But a copy of a paid transaction gets it too, if it loses an id. */
+  private Status judgeByRejection(Item item, LogRecord holder) throws NoReceiptException, IOException, InterruptedException {
+    Copy copy = item.copy;
     Order order = holder.transfer().order();
     Optional<Rejection> rejection = Rejection.of(order);
-    if (rejection.isPresent()) {
-      if (rejection.get().isOfAnInvalidOne() ? copy.ids().equals(Ids.of(rejection.get().terms())) : likeness.mayBeOf(copy, rejection.get().terms())) {
-        // A note keeps only the code of the reason.
-        var again = refusalNow(item).filter(it -> it.reason().equals(rejection.get().reason()));
-        return Status.rejected(again.orElse(new Refusal(rejection.get().reason(), Refusal.WAS_REJECTED)));
-      }
-    } else if (likeness.isOf(copy, order) || !use.isPaid() && likeness.mayBeOf(copy, Memo.in(order))) {
-      return statusOf(holder.receipt());
-    } else if (use.isPaid()) {
-      Optional<String> doubt = likeness.doubt(copy, order);
-      if (doubt.isPresent()) {
-        return Status.pending(doubt.get());
-      } else if (item.fault != null) {
-        return Status.pending("its UETR is paid, and it is too damaged to compare: " + item.fault);
-      }
+    boolean isOfAnInvalidOne = rejection.filter(Rejection::isOfAnInvalidOne).isPresent();
+    Bytes terms = rejection.map(Rejection::terms).orElse(Memo.in(order));
+    boolean agrees =
+        isOfAnInvalidOne ? copy.ids().equals(Ids.of(terms)) : likeness.mayBeOf(copy, terms) || rejection.isEmpty() && likeness.isOf(copy, order);
+    Refusal refusal = !agrees ? Refusal.UETR_IN_USE : rejection.isEmpty() ? Refusal.of(holder.receipt()) : told(item, rejection.get());
+    Optional<String> damage = damageOf(item);
+    // An invalid one's memo does not show its amount, and so not which aliases it has claimed.
+    boolean hasItsAliases = agrees && !isOfAnInvalidOne && Ids.in(terms).stream().allMatch(copy.ids()::equals);
+    if (hasItsAliases && (item.fault == null || damage.isEmpty()) || marks.stand(copy)) {
+      return Status.rejected(refusal);
     }
-    return alone(own -> rejectAside(item, Refusal.UETR_IN_USE, own)).await();
+    boolean isCancelled = rejection.isEmpty() && order.action() instanceof Action.Note;
+    return damage.isEmpty() || isCancelled ? alone(own -> rejectAside(item, refusal, own)).await() : Status.pending(damage.get());
+  }
+
+  /** A note keeps only the code of the reason. */
+  private Refusal told(Item item, Rejection rejection) throws IOException, InterruptedException {
+    return refusalNow(item).filter(it -> it.reason().equals(rejection.reason())).orElse(new Refusal(rejection.reason(), Refusal.WAS_REJECTED));
   }
 
   private Optional<Refusal> refusalNow(Item item) throws IOException, InterruptedException {
     try {
       return Optional.ofNullable(planFor(item).refusal);
-    } catch (CancellationException noQuote) {
+    } catch (CancellationException | Firms.Declined noQuote) {
       return Optional.empty();
     }
   }

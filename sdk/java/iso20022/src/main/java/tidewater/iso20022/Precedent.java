@@ -36,27 +36,9 @@ record Precedent(String reference, Bytes memo, boolean isPaid, Instant time) {
     return hasUetr() == copy.hasUetr() && hasTxId() == copy.ids().hasTransaction();
   }
 
-  /** Whether the alias is of the id that was its key. No second transaction with such ids can be paid. */
-  boolean isKeyedBy(Alias alias) {
-    return !hasUetr() && alias.isTxId() == hasTxId();
-  }
-
   boolean isTwinOf(Copy copy, Alias shared) {
     boolean bothHaveTxIds = !shared.isTxId() && hasTxId() && copy.ids().hasTransaction();
     return !reference.equals(copy.reference()) && !(hasUetr() && copy.hasUetr()) && !bothHaveTxIds;
-  }
-
-  /**
-   * Whether its twin may go ahead all the same. A rejected one's twin can only be rejected too, since the
-   * sender may take them for one. A paid EndToEndId may come again with next month's rent.
-   */
-  boolean letsPass(Copy twin, Alias shared, boolean isToBeRejected) {
-    return isPaid ? !shared.isTxId() && Conditions.isDatedAfter(twin.transaction(), time) : isToBeRejected;
-  }
-
-  /** Whether it lets no twin be paid, whatever the date. Only then can it stand for a later transaction. */
-  boolean stopsEveryPayment(Alias shared) {
-    return !(isPaid && isKeyedBy(shared) && !shared.isTxId());
   }
 
   /** Why its twin must wait, and what the sender can do. */

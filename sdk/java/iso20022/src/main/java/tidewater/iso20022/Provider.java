@@ -37,6 +37,10 @@ record Provider(
     return new Quote(address(), quote(offered, wanted));
   }
 
+  /** Its rate is the bank's own setting. */
+  @Override
+  public void checkPrice(Money paid, Money bought, boolean isBound) {}
+
   @Override
   public Optional<Duration> orderLife() {
     return Optional.of(quoteLife);

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import tidewater.UnavailableException;
 
-/** Repeats a reading of the ledger, to outlast a stall or a short outage. */
+/**
+ * Repeats a reading of the ledger, to outlast a stall or a short outage. One failure stands for a whole
+ * run, or each transaction would wait out a dead network anew.
+ */
 final class Reading {
   /** As long as the outbox waits for the same books. */
   private static final Duration PATIENCE = Duration.ofSeconds(45);
@@ -18,9 +21,9 @@ final class Reading {
     T ask() throws IOException, InterruptedException;
   }
 
-  private Reading() {}
+  private volatile UnavailableException failure;
 
-  static void patiently(Step step) throws IOException, InterruptedException {
+  void patiently(Step step) throws IOException, InterruptedException {
     patientlyGet(
         () -> {
           step.run();
@@ -28,12 +31,16 @@ final class Reading {
         });
   }
 
-  static <T> T patientlyGet(Question<T> question) throws IOException, InterruptedException {
+  <T> T patientlyGet(Question<T> question) throws IOException, InterruptedException {
     for (long askedNanos = System.nanoTime(); ; Thread.sleep(RETRY_MS)) {
+      if (failure != null) {
+        throw failure;
+      }
       try {
         return question.ask();
       } catch (UnavailableException error) {
         if (System.nanoTime() - askedNanos >= PATIENCE.toNanos()) {
+          failure = error;
           throw error;
         }
       }

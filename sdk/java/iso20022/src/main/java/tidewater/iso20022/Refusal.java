@@ -6,8 +6,10 @@ import tidewater.Receipt;
 record Refusal(String reason, String detail) {
   static final String WAS_REJECTED = "it was rejected before, and needs new ids";
   static final String MAY_REPEAT = "it may repeat one that was rejected; to pay it, give it only new ids";
+  static final String KEY_IS_PAID = "its id is paid, with other details; give it as then or, if it is another payment, only new ids";
+  static final String KEY_IS_TAKEN = "a hold or another program's transfer has its id; unless that pays it, give it only new ids";
   static final Refusal REJECTED_BEFORE = new Refusal(Status.NARRATIVE, WAS_REJECTED);
-  static final Refusal UETR_IN_USE = new Refusal("AM05", "this UETR was used for another payment");
+  static final Refusal UETR_IN_USE = new Refusal("AM05", "this UETR was cancelled, or used for another payment");
   static final Refusal TOO_LATE = new Refusal("TM01", "its time to settle has passed");
 
   /** For an order that the ledger has rejected. */

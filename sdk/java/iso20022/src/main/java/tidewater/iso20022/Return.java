@@ -108,6 +108,15 @@ record Return(
 
   /** Those that its note has, by whichever id it has named this payment before. */
   List<Bytes> idHashes(Proof payment) {
+    return idHashes(payment, id);
+  }
+
+  /** Whether exactly one of the two has a RtrId. This one may then be a copy that has gained or lost it. */
+  boolean mayBeACopyOf(Note earlier, Proof payment) {
+    return Spelling.plain(id).isEmpty() != idHashes(payment, "").contains(earlier.idHash);
+  }
+
+  private List<Bytes> idHashes(Proof payment, String id) {
     var standIns = Instruction.standIns(transaction, "OrgnlTxId", "OrgnlEndToEndId");
     return Stream.of(Credits.keysOf(payment.order()), standIns.stream(), Stream.of(payment.receipt().id().toString()))
         .flatMap(keys -> keys)

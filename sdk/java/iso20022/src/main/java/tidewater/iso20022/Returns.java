@@ -9,6 +9,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,7 @@ import tidewater.Receipt;
 import tidewater.Reference;
 import tidewater.TidewaterException;
 import tidewater.Transfer;
+import tidewater.TransferId;
 
 /**
  * Pays the returns of one message, and never more for a payment than it brought.
@@ -52,9 +54,12 @@ final class Returns {
   private final Clocks clocks;
   private final Credits credits;
   private final Book book;
+  private final Reading reading = new Reading();
   /** For each payment's {@link #name}, its returns that are known to be applied. */
   private final Map<String, List<Proof>> returned = new ConcurrentHashMap<>();
-  /** The numbers of those, and of any that the ledger has rejected. */
+  /** By the id of their payment, the connector's refunds on the statement. Earlier releases numbered some under other names. */
+  private final Map<String, Map<TransferId, Order>> refunded = new HashMap<>();
+  /** The numbers of all those, and of any that the ledger has rejected. */
   private final Set<Reference> usedUp = ConcurrentHashMap.newKeySet();
   /** Those of all returns on the statement, whatever their payments. */
   private final Set<UsedId> usedIds = ConcurrentHashMap.newKeySet();
@@ -78,9 +83,9 @@ final class Returns {
     var tasks = new ArrayList<Task>();
     try {
       bank.pairing().check();
-      Reading.patiently(returns.book::catchUp);
+      returns.reading.patiently(returns.book::catchUp);
       for (var group : all.stream().collect(Collectors.groupingBy(it -> it.amount().currency())).entrySet()) {
-        Reading.patiently(() -> returns.read(group.getKey(), group.getValue()));
+        returns.reading.patiently(() -> returns.read(group.getKey(), group.getValue()));
       }
       for (Return it : all) {
         try {
@@ -94,7 +99,8 @@ final class Returns {
     } catch (TidewaterException error) {
       return Collections.nCopies(all.size(), Status.of(error));
     }
-    return batch.settle(bank.outbox(), tasks, Task::payment, it -> List.of(), (it, group) -> it.start.run().orIfExpired(it.start));
+    var statuses = batch.settle(bank.outbox(), tasks, Task::payment, it -> List.of(), (it, group) -> it.start.run().orIfExpired(it.start));
+    return Status.eachPaymentOnce(statuses, "a new RtrId");
   }
 
   /** A statement that shows a payment also shows all its returns so far, however old they are. */
@@ -113,16 +119,25 @@ final class Returns {
               && Rejection.of(order).isEmpty()
               && Return.Note.of(order)
                   .map(it -> first(order).from().equals(own) && (!areExact || keys.contains(it.original().toString())))
-                  .orElseGet(() -> last(order).to().equals(own) && Credits.keysOf(order).anyMatch(keys::contains));
+                  .orElseGet(() -> refundedBy(order).isPresent() || last(order).to().equals(own) && Credits.keysOf(order).anyMatch(keys::contains));
         };
     for (LogRecord record : client.search(own, currency, since, isWanted)) {
       Order order = record.transfer().order();
       if (Return.Note.of(order).isPresent()) {
         ended(order, record.receipt());
+      } else if (refundedBy(order).isPresent()) {
+        refunded.computeIfAbsent(refundedBy(order).get(), it -> new HashMap<>()).put(record.transfer().id(), order);
+        order.claims().stream().filter(it -> it.wallet().equals(own)).forEach(it -> usedUp.add(it.key()));
       } else if (last(order).amount().currency().equals(currency)) {
         credits.add(record);
       }
     }
+  }
+
+  /** The id of the payment, if this is a refund by the bank's connector. */
+  private Optional<String> refundedBy(Order order) {
+    boolean isOwn = first(order).from().equals(bank.payer().address());
+    return isOwn ? REFUNDED.matcher(order.memo().toText()).results().map(it -> it.group(1)).findFirst() : Optional.empty();
   }
 
   private Task prepare(Return it) throws InterruptedException {
@@ -147,22 +162,32 @@ final class Returns {
     Bytes note = Bytes.fromText(
         String.join(" ", name, first(original).amount().minorUnits().toString(), amount.minorUnits().toString(), Spelling.plain(it.id())))
         .sha256();
+    for (Order refund : refunded.getOrDefault(credit.receipt().id().bytes().toString(), Map.of()).values()) {
+      left = left.subtract(debited(refund, amount.currency()));
+    }
+    boolean hasATwin = false;
     for (Proof earlier : returned.getOrDefault(name, List.of())) {
       Amount paid = first(earlier.order()).amount();
       if (earlier.receipt().position() < credit.receipt().position() || namesAnother(earlier.order(), credit)) {
         continue;
       } else if (Return.Note.of(earlier.order()).map(Return.Note::idHash).filter(idHashes::contains).isEmpty()) {
         left = left.subtract(debited(earlier.order(), amount.currency()));
+        hasATwin |= paid.equals(amount) && Return.Note.of(earlier.order()).filter(other -> it.mayBeACopyOf(other, credit)).isPresent();
       } else if (paid.equals(amount)) {
         return Settlement.ended(Status.settled(earlier.receipt()));
       } else {
         checkIsMeant(it, original);
-        var refusal = new Refusal("AM05", "this RtrId has returned another amount of the payment");
-        bank.rejections().add(note);
-        return Settlement.ended(Status.rejected(refusal));
+        // It may be a damaged copy of that return, so only an earlier release has rejected it.
+        check(bank.rejections().holds(note), "this RtrId has returned another amount; give it as then or, if it is another return, a new RtrId");
+        return Settlement.ended(Status.rejected(new Refusal("AM05", "this RtrId has returned another amount of the payment")));
       }
     }
     checkIsMeant(it, original);
+    check(
+        !hasATwin || bank.rejections().holds(note),
+        it.id().isEmpty()
+            ? "it may repeat a return with a RtrId; give it that one or, if it is another return, a new one"
+            : "it may repeat a return without a RtrId; leave that out or, if it is another, return it in two parts");
     check(
         idHashes.stream().noneMatch(hash -> usedIds.contains(new UsedId(first(original).from(), hash))),
         "this RtrId has returned another payment with these ids; if this is a new return, give it a new RtrId");
@@ -170,21 +195,21 @@ final class Returns {
       check(
           !credits.sharesItsReference(original) || amount.minorUnits().compareTo(last(original).amount().minorUnits()) > 0,
           "several payments have this id, and their returns cannot be told apart; make this one by hand");
-      String rest = client.currency(amount.currency()).decimal(left).toPlainString() + " " + amount.currency();
+      String rest = client.currency(amount.currency()).decimal(left.max(BigInteger.ZERO)).toPlainString() + " " + amount.currency();
       bank.rejections().add(note);
       return Settlement.ended(Status.rejected(new Refusal("AM09", "only " + rest + " is left to return")));
     }
     Reference next = nextNumber(name);
     // A used number pays nothing. Its holder, such as a connector's refund, is counted first and may leave no room.
     check(
-        book.search(next).isPresent() || !bank.rejections().holds(note),
+        search(next).isPresent() || !bank.rejections().holds(note),
         "it was rejected before the members accepted a loss; to pay it, give it a new RtrId");
     Settlement payment = pay(it, credit, next, conditions);
     return () -> {
       try {
         return payment.await();
       } catch (NoReceiptException.ReferenceInUse taken) {
-        Book.Use winner = book.search(next).orElseThrow(() -> taken).await();
+        Book.Use winner = search(next).orElseThrow(() -> taken).await();
         winner.record().ifPresent(record -> ended(record.transfer().order(), record.receipt()));
         if (usedUp.add(next) && winner.isPaid()) {
           LogRecord refund = winner.record().orElseThrow();
@@ -193,6 +218,10 @@ final class Returns {
         return start(it, credit, amount, conditions).await();
       }
     };
+  }
+
+  private Optional<Book.Found> search(Reference key) throws IOException, InterruptedException {
+    return reading.patientlyGet(() -> book.search(key));
   }
 
   private List<Proof> returnsOf(String name) {
@@ -216,7 +245,7 @@ final class Returns {
       // Without its text, which no statement needs to show.
       var key = new Reference(Reference.of("return " + number + " of " + name).bytes());
       if (!usedUp.contains(key)) {
-        Optional<Book.Found> found = book.search(key);
+        Optional<Book.Found> found = search(key);
         if (found.isEmpty() || found.get().await().isPaid()) {
           return key;
         }

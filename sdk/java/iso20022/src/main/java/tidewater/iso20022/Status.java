@@ -1,6 +1,7 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import tidewater.ForbiddenException;
@@ -46,6 +47,16 @@ final class Status {
   /** For every doubt, timeouts included. The same pacs.008 can safely be given again. */
   static Status pending(String detail) {
     return new Status("PDNG", NARRATIVE, detail);
+  }
+
+  /**
+   * The same, but no payment settles two transactions of one message, whose own count says that they are two.
+   * The first keeps its status.
+   */
+  static List<Status> eachPaymentOnce(List<Status> statuses, String advice) {
+    var payments = new HashSet<String>();
+    Status second = pending("another transaction of this message has its ids; if it is another payment, give it " + advice);
+    return statuses.stream().map(it -> it.isPending() || it.isRejected() || payments.add(it.detail) ? it : second).toList();
   }
 
   String code() {

@@ -59,9 +59,13 @@ class BulkTest extends GatewayFixture {
     var reads = new AtomicInteger();
     Endpoint own = network.genesis.endpoints().get(0);
     int count = 200;
+    var invalid = new ArrayList<String>();
+    while (invalid.size() < count) {
+      invalid.add(another().replace("SLEV", ""));
+    }
     try (var proxy = new Liar(own, (path, answer) -> reads.incrementAndGet())) {
       String settings = "17.05\nvalidator.token = t\nvalidator.url = %s\nvalidator.member = %s";
-      var statuses = run(settings.formatted(proxy.url(), own.member()), Collections.nCopies(count, transaction("")));
+      var statuses = run(settings.formatted(proxy.url(), own.member()), invalid);
       assertEquals(Collections.nCopies(count, "RJCT NARR"), statuses);
     }
     assertTrue(0 < reads.get() && reads.get() < count, reads + " reads");

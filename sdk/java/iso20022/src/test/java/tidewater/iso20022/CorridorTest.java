@@ -69,11 +69,13 @@ class CorridorTest extends GatewayFixture {
         salt = that of BIC
         other_wallets = none
         provider.bic = FXPRGB22
+        provider.least_rate.USD.MXN = 16.50
+        provider.least_rate.MXN.USD = 0.05
         connector.token = %s
         connector.url = %s
         """;
     settings = settings.replace("BIC", bic).formatted(corridor.path("token").asText(), urlOf(bic));
-    Files.writeString(folder.resolve(output + ".settings"), settings + words.substring(bic.length()));
+    Files.writeString(folder.resolve(output + ".settings"), lastOfEachName(settings + words.substring(bic.length())));
     return output + ".settings";
   }
 

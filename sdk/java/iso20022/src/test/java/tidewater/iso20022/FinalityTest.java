@@ -96,7 +96,7 @@ class FinalityTest extends GatewayFixture {
     var corrected = List.of(first.replace("25.00", "26.00"));
     assertEquals(List.of("ACSC NARR"), run("17.05", corrected));
     assertEquals(List.of("ACSC NARR"), run("17.05\noutbox = new", corrected));
-    assertEquals(List.of("RJCT AM05"), run("17.05", List.of(first)));
+    assertEquals(List.of("PDNG NARR"), run("17.05", List.of(first)));
     assertEquals(26_00, dollars());
   }
 
@@ -119,24 +119,24 @@ class FinalityTest extends GatewayFixture {
   @Test
   void whatCameWithAnothersIdIsNotPaidWhenItLosesThat() throws Exception {
     List<String> ids = List.of("<UETR>" + UETR + "</UETR>", "<TxId>1</TxId>");
-    run("17.05", List.of(withIds("A", ids.get(0)), withIds("B", ids.get(1))));
+    run("17.05", List.of(withIds("A", ids.get(0)).replace(BIC, "NOBANKXX"), withIds("B", ids.get(1)).replace(BIC, "NOBANKXX")));
     for (String settings : List.of("17.05", "17.05\noutbox = new")) {
       var mistaken = List.of(withIds("C", ids.get(0)), withIds("D", ids.get(1)));
       assertEquals(List.of("RJCT AM05", "RJCT AM05"), run("17.05", mistaken));
       assertEquals(List.of("PDNG NARR", "PDNG NARR"), run(settings, List.of(withIds("C", ""), withIds("D", ""))));
     }
     assertEquals(List.of("ACSC NARR"), run("17.05", List.of(inDollars().replace("INV-42", "C"))));
-    assertEquals(3 * 25_00, dollars());
+    assertEquals(25_00, dollars());
   }
 
   @Test
-  void oneSuchRejectionDoesNotHoldUpTheNext() throws Exception {
+  void aPaidTransactionWithoutAUetrIsNotRejectedForALaterDate() throws Exception {
     var statuses = new ArrayList<String>();
     for (String day : List.of("01", "02", "03")) {
       String date = "<IntrBkSttlmDt>2020-01-" + day + "</IntrBkSttlmDt><ChrgBr>";
       statuses.addAll(run("17.05", List.of(withIds("RENT", "<TxId>1</TxId>").replace("<ChrgBr>", date))));
     }
-    assertEquals(List.of("ACSC NARR", "RJCT AM05", "RJCT AM05"), statuses);
+    assertEquals(List.of("ACSC NARR", "PDNG NARR", "PDNG NARR"), statuses);
   }
 
   /** The gateway of 0ee91255 kept a rejection only in such a file. */
@@ -154,7 +154,7 @@ class FinalityTest extends GatewayFixture {
     pay(alice, network.wallet("maria"), cents(25_00));
     String transaction = transaction(UETR).replace("MXN", "USD");
     var both = List.of(transaction, transaction.replace("25.00", "26.00"));
-    assertEquals(List.of("PDNG NARR", "RJCT AM05"), run("17.05", both));
+    assertEquals(List.of("PDNG NARR", "PDNG NARR"), run("17.05", both));
   }
 
   @Test

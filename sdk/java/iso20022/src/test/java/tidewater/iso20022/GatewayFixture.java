@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -117,9 +118,15 @@ abstract class GatewayFixture extends NetworkTest {
   String settings(String rate, String output) throws Exception {
     String settings = Files.readString(EXAMPLE.resolve("gateway.properties"));
     // As some editors save it, with a byte order mark before the first key.
-    settings = "\ufeff" + settings.substring(settings.indexOf("genesis ="));
-    Files.writeString(folder.resolve(output + ".settings"), settings.replace("17.05", rate));
+    settings = "\ufeff" + lastOfEachName(settings.substring(settings.indexOf("genesis =")) + "provider.rate = " + rate);
+    Files.writeString(folder.resolve(output + ".settings"), settings);
     return output + ".settings";
+  }
+
+  static String lastOfEachName(String settings) {
+    var lines = new LinkedHashMap<String, String>();
+    settings.lines().forEach(it -> lines.put(it.split(" = ")[0], it));
+    return String.join("\n", lines.values()) + "\n";
   }
 
   Process launch(String rate, String output, String... arguments) throws Exception {
@@ -141,6 +148,15 @@ abstract class GatewayFixture extends NetworkTest {
   /** Each transaction's status and reason, from the pacs.002. */
   List<String> run(String rate, List<String> transactions) throws Exception {
     return run(rate, message(transactions));
+  }
+
+  /** Each in a message of its own, since one payment settles only one transaction of a message. */
+  List<String> runApart(String rate, List<String> transactions) throws Exception {
+    var statuses = new ArrayList<String>();
+    for (String transaction : transactions) {
+      statuses.addAll(run(rate, List.of(transaction)));
+    }
+    return statuses;
   }
 
   List<String> run(String rate, String message) throws Exception {

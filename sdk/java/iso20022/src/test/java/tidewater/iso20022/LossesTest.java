@@ -97,10 +97,11 @@ class LossesTest extends GatewayFixture {
   @Test
   void whatGotAm05IsNotPaidOnceItsUetrIsFreeAgain() throws Exception {
     var mistaken = List.of(transaction(UETR).replace("25.00", "26.00"));
-    run("17.05", List.of(transaction(UETR)));
+    run("17.05", List.of(transaction(UETR).replace(BIC, "NOBANKXX")));
     assertEquals(List.of("RJCT AM05"), run("17.05", mistaken));
     acceptLoss(30);
     assertEquals(List.of("RJCT NARR"), run("17.05", mistaken));
+    assertEquals(List.of("RJCT NARR"), run("17.05", List.of(mistaken.get(0).replace("Maria", "Mariya"))));
     assertEquals(List.of(), pesos().lines());
   }
 

@@ -57,14 +57,16 @@ class MessagesTest extends GatewayFixture {
             with(euros + "<XchgRate>1.25</XchgRate>"),
             with("<AddtlDtTm><XpryDtTm>2999-01-01T00:00:00Z</XpryDtTm></AddtlDtTm>"),
             inDollars().replace("</CdtrAcct>", advice.formatted("PHOB")));
-    var others =
+    var repeats =
         List.of(
             Map.entry(first.replace(CREDITOR, ROUTING_NUMBER.formatted("022")), "ACSC NARR"),
             Map.entry(first.replace("</CdtrAcct>", "<Ccy>USD</Ccy></CdtrAcct>"), "ACSC NARR"),
             Map.entry(sepa, "ACSC NARR"),
             Map.entry(sepa.replace("SLEV", ""), "ACSC NARR"),
-            Map.entry(sepa.replace("2020-01", "2020-02"), "RJCT AM05"),
-            Map.entry(named(inDollars(), "").replace("INV-42", "NOTPROVIDED"), "RJCT NARR"),
+            Map.entry(sepa.replace("2020-01", "2020-02"), "PDNG NARR"));
+    var others =
+        List.of(
+            Map.entry(named(inDollars(), "").replace("INV-42", "NOTPROVIDED"), "PDNG NARR"),
             Map.entry(inDollars().replace(CREDITOR, CREDITOR + ROUTING_NUMBER.formatted("033")), "RJCT NARR"),
             Map.entry(inDollars().replace(CREDITOR, "<BICFI>OTHRMXMM</BICFI><Nm>Banco Uno</Nm>"), "RJCT NARR"),
             Map.entry(inDollars().replace("<BICFI>BANKUS33XXX</BICFI>", "<Nm>Other</Nm>"), "RJCT NARR"),
@@ -78,6 +80,7 @@ class MessagesTest extends GatewayFixture {
     var expected = cases.stream().map(Map.Entry::getValue).toList();
     assertEquals(expected, run(BANKS, message.replace("001.08", "001.13")));
     assertTrue(Files.readString(folder.resolve("out.xml")).contains("pacs.008.001.13"));
+    assertEquals(repeats.stream().map(Map.Entry::getValue).toList(), runApart(BANKS, repeats.stream().map(Map.Entry::getKey).toList()));
 
     Path settings = folder.resolve("out.xml.settings");
     String alone = Files.readString(settings).replace("\nprovider.", "\n#");

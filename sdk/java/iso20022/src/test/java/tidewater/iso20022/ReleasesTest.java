@@ -1,6 +1,7 @@
 package tidewater.iso20022;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
@@ -9,9 +10,11 @@ import java.nio.file.Files;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewater.Amount;
+import tidewater.ExpectedFailure;
 import tidewater.Localnet;
 import tidewater.Order;
 import tidewater.Outbox;
@@ -21,19 +24,16 @@ import tidewater.Wallet;
 /** What each release's outbox and gateway have answered is answered again. See scripts/compatibility/make-gateway-samples. */
 class ReleasesTest extends GatewayFixture {
   /** With these, and the money that the test mints, everything that was rejected could be paid. */
-  private static final String WILLING = "17.05\nbank.NEWBMXMM = localnet/wallets/maria.key\noutbox = ";
+  private static final String WILLING = "17.05\nsalt = replace this with 32 random characters\nbank.NEWBMXMM = localnet/wallets/maria.key\noutbox = ";
 
   /** Each test starts a stored network. */
   @Override
   protected void start() {}
 
   @ParameterizedTest
-  @CsvSource({"eaedd3b, 6400", "0ee91255, 6420", "b1e7e849, 6440", "5a038357, 6460"})
+  @CsvSource({"eaedd3b, 6400", "0ee91255, 6420", "b1e7e849, 6440", "5a038357, 6460", "a2ceeff6, 6480"})
   void everyFinalAnswerIsGivenAgainAlsoAfterKillsAndThenWithoutTheFolder(String release, int firstPort) throws Exception {
-    network = Localnet.ofSample(folder, release + "-gateway", firstPort);
-    client = network.client();
-    alice = network.wallet("alice");
-    bob = network.wallet("bob");
+    open(release, firstPort);
     for (Wallet wallet : List.of(alice, bob, network.wallet("provider"))) {
       mint(wallet, new Amount("USD", 1_000_000_000));
       mint(wallet, new Amount("MXN", 10_000_000_000L));
@@ -42,10 +42,12 @@ class ReleasesTest extends GatewayFixture {
     var report = MxPacs00200110.parse(Files.readString(folder.resolve("old-report.xml"))).getFIToFIPmtStsRpt();
     var answers = report.getTxInfAndSts().stream().map(it -> it.getTxSts() + " " + it.getStsRsnInf().get(0).getRsn().getCd()).toList();
     assertEquals(List.of("ACSC NARR", "RJCT AM04", "RJCT ED05", "RJCT AM05"), answers.subList(0, 4));
+    // That release kept no trace of an AM05, so nothing tells this one from a copy of the payment.
+    var stored = answers.stream().map(it -> release.equals("eaedd3b") && it.endsWith("AM05") ? "PDNG NARR" : it).toList();
 
     killAsEachFileAppears();
     for (String outbox : List.of("gateway", "gateway", "empty")) {
-      assertEquals(answers, run(WILLING + outbox, "out.xml", "old.xml"), outbox);
+      assertEquals(stored, run(WILLING + outbox, "out.xml", "old.xml"), outbox);
     }
     for (int at = 0; at < answers.size(); at++) {
       String uetr = report.getTxInfAndSts().get(at).getOrgnlUETR();
@@ -63,6 +65,59 @@ class ReleasesTest extends GatewayFixture {
     assertTrue(old.submit(client.order(bob, bob.address(), cents(1)), it -> it.signedBy(bob.signer())).isApplied());
     assertRepeats(new Outbox(client, folder.resolve("new")));
     assertEquals(before, List.of(balance(alice, "USD"), balance(bob, "USD")));
+  }
+
+  /** Its key was paid, so only a hash of its terms, and its marks, outlast the loss. */
+  @Test
+  void whatGotAm05IsNotPaidInAnotherSpellingAfterALoss() throws Exception {
+    loseAllThatA2ceeff6Paid();
+    String mistaken = oldTransactions().get(3);
+    assertEquals(List.of("PDNG NARR", "RJCT NARR"), runApart(WILLING + "gateway", List.of(mistaken.replace("ł", "l"), mistaken)));
+    assertEquals(List.of(), pesos().lines());
+  }
+
+  @Test
+  void whatGotAm05AndHasNoIdButItsUetrIsNotPaidInAnotherSpellingAfterALoss() throws Exception {
+    loseAllThatA2ceeff6Paid();
+    List<String> old = oldTransactions();
+    var statuses = run(WILLING + "gateway", List.of(old.get(old.size() - 1).replace("ł", "l")));
+    ExpectedFailure.expectFailure("swift-9", "is paid", () -> assertNotEquals(List.of("ACSC NARR"), statuses, "what got AM05 is paid"));
+  }
+
+  /** The second order is as a gateway of that release makes it, from a folder of its own. */
+  @Test
+  void aGatewayOfTheFirstReleasesThatStillPaysHasItsTwinsHeld() throws Exception {
+    open("0ee91255", 6420);
+    String settings = WILLING + "new\nsalt = s";
+    for (String invoice : List.of("FIRST", "SECOND")) {
+      assertEquals(List.of("ACSC NARR"), run(settings, List.of(withIds("BEFORE-" + invoice, "").replace("25.00", "1.00"))));
+      Instruction late = Instruction.of(parts(List.of(withIds(invoice, uetr()))).get(0));
+      Order order = client.order(alice, network.wallet("maria").address(), cents(25_00)).withReference(Reference.of(late.uetr()));
+      assertTrue(client.submit(order.withMemo(new Memo("s").of(late)).signedBy(alice.signer())).isApplied());
+      assertEquals(List.of("PDNG NARR", "PDNG NARR"), run(settings, List.of(withIds("FIRST", ""), withIds(invoice, "<TxId>1</TxId>"))));
+    }
+  }
+
+  private void open(String release, int firstPort) throws Exception {
+    network = Localnet.ofSample(folder, release + "-gateway", firstPort);
+    client = network.client();
+    alice = network.wallet("alice");
+    bob = network.wallet("bob");
+  }
+
+  private void loseAllThatA2ceeff6Paid() throws Exception {
+    open("a2ceeff6", 6480);
+    for (int validator = 0; validator < 4; validator++) {
+      network.signal("KILL", validator);
+      Files.move(folder.resolve("localnet/validator-" + validator + "/archive"), folder.resolve("lost-archive-" + validator));
+    }
+    network.acceptLoss();
+    client = network.client();
+  }
+
+  private List<String> oldTransactions() throws Exception {
+    var all = Pattern.compile("(?s)<CdtTrfTxInf>.*?</CdtTrfTxInf>").matcher(Files.readString(folder.resolve("old.xml")));
+    return all.results().map(it -> it.group()).toList();
   }
 
   private void mint(Wallet wallet, Amount amount) throws Exception {
@@ -84,10 +139,10 @@ class ReleasesTest extends GatewayFixture {
   }
 
   private List<String> paidOnesWithoutTheirUetrsAndInAscii(List<String> answers) throws Exception {
-    var all = Pattern.compile("(?s)<CdtTrfTxInf>.*?</CdtTrfTxInf>").matcher(Files.readString(folder.resolve("old.xml"))).results().toList();
+    List<String> all = oldTransactions();
     return all.stream()
-        .filter(it -> answers.get(all.indexOf(it)).startsWith("ACSC") && it.group().contains("<UETR>"))
-        .map(it -> it.group().replaceAll("<UETR>.*</UETR>", "").replace("ł", "l"))
+        .filter(it -> answers.get(all.indexOf(it)).startsWith("ACSC") && it.contains("<UETR>"))
+        .map(it -> it.replaceAll("<UETR>.*</UETR>", "").replace("ł", "l"))
         .toList();
   }
 

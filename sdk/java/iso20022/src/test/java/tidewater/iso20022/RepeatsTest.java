@@ -2,14 +2,12 @@ package tidewater.iso20022;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -106,7 +104,7 @@ class RepeatsTest extends GatewayFixture {
     client.submit(order.withReference(Reference.of(UETR)).withMemo(memo).signedBy(alice.signer()));
     String same = transaction(UETR).replace("MXN", "USD");
     var copies = List.of(same, same.replace("Maria", "MARIA"), same.replace("INV-42", "INV-43"));
-    assertEquals(List.of("ACSC NARR", "PDNG NARR", "RJCT AM05"), run("17.05\nsalt = s", copies));
+    assertEquals(List.of("ACSC NARR", "PDNG NARR", "PDNG NARR"), runApart("17.05\nsalt = s", copies));
     assertEquals(25_00, dollars());
   }
 
@@ -267,17 +265,6 @@ class RepeatsTest extends GatewayFixture {
   }
 
   @Test
-  void nextMonthsRentMayHaveTheEndToEndIdThatWasTheFirstOnesKey() throws Exception {
-    Copy next = Copy.of(parts(List.of(withIds("RENT", uetr()).replace("<ChrgBr>", dated("2020-02-01")))).get(0), Optional.empty());
-    Alias alias = Alias.allOf(next.ids(), next.sum()).get(0);
-    for (String paid : List.of("2020-01-01T09:00:00Z", "2020-02-01T09:00:00Z")) {
-      var first = new Precedent("no UETR", next.ids().after(Bytes.EMPTY), true, Instant.parse(paid));
-      assertTrue(first.isTwinOf(next, alias) && first.isKeyedBy(alias));
-      assertEquals(paid.startsWith("2020-01"), first.letsPass(next, alias, false));
-    }
-  }
-
-  @Test
   void equalTermsAreTwoPaymentsIfEachHasAnIdOfItsOwn() throws Exception {
     changeIds("<TxId>1</TxId>" + uetr(), "<TxId>1</TxId>" + uetr());
     changeIds("<TxId>2</TxId>" + uetr(), "<TxId>3</TxId>");
@@ -317,9 +304,11 @@ class RepeatsTest extends GatewayFixture {
   @ValueSource(strings = {"", "<UETR></UETR>", "<UETR>8a562c67</UETR>"})
   void aSignedOrderIsNotPaidOnceARivalHasRejectedItsCopyWithoutAUetr(String rest) throws Exception {
     var copy = List.of(withIds("A", rest).replace("SLEV", ""));
-    Runnable rival = () -> assertDoesNotThrow(() -> assertAll("RJCT NARR", "17.05\noutbox = rival", copy));
-    assertEquals(List.of("PDNG"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", List.of(withIds("A", uetr()))));
-    assertEquals(0, dollars());
+    // One with a damaged UETR is not rejected, and so holds up nothing.
+    Runnable rival = () -> assertDoesNotThrow(() -> assertAll(rest.isEmpty() ? "RJCT NARR" : "PDNG NARR", "17.05\noutbox = rival", copy));
+    var statuses = settleAfter(rival, "17.05\nprovider.quote_seconds = 55", List.of(withIds("A", uetr())));
+    assertEquals(List.of(rest.isEmpty() ? "PDNG" : "ACSC"), statuses);
+    assertEquals(rest.isEmpty() ? 0 : 25_00, dollars());
   }
 
   /** The gateway cannot tell which UETR the answer would be taken for. */
@@ -340,7 +329,7 @@ class RepeatsTest extends GatewayFixture {
   @Test
   void anOrderInFlightIsNotPaidOnceARivalHasCalledAnInvalidCopyRejected() throws Exception {
     var copies = List.of(transaction(""), transaction(UETR).replace("SLEV", ""), transaction("").replace("INV-42", "X"));
-    Runnable rival = () -> assertDoesNotThrow(() -> assertAll("RJCT NARR", "17.05\noutbox = rival", copies));
+    Runnable rival = () -> assertEquals(List.of("PDNG NARR", "RJCT NARR", "PDNG NARR"), assertDoesNotThrow(() -> run("17.05\noutbox = rival", copies)));
     assertEquals(List.of("RJCT"), settleAfter(rival, "17.05\nprovider.quote_seconds = 55", List.of(transaction(UETR))));
     assertEquals(List.of(), pesos().lines());
   }
@@ -406,10 +395,7 @@ class RepeatsTest extends GatewayFixture {
     Bytes terms = new Memo("s").of(Copy.of(transaction, Optional.of(it)));
     client.submit(veto.withMemo(new Rejection("AM04", terms).memo()).signedBy(alice.signer()));
     assertAll("PDNG NARR", "17.05\nsalt = s", repeats);
-
-    Copy later = Copy.of(parts(List.of(repeats.get(0).replace("<ChrgBr>", dated("2020-02-01")))).get(0), Optional.empty());
-    var rejected = new Precedent(it.uetr(), terms, false, Instant.parse("2020-01-01T09:00:00Z"));
-    assertFalse(rejected.letsPass(later, Alias.allOf(later.ids(), later.sum()).get(0), false));
+    assertAll("PDNG NARR", "17.05\nsalt = s", List.of(repeats.get(0).replace("<ChrgBr>", dated(LocalDate.now(ZoneOffset.UTC).toString()))));
   }
 
   @Test

@@ -11,12 +11,19 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewater.Amount;
+import tidewater.Bytes;
+import tidewater.Order;
+import tidewater.Outbox;
+import tidewater.Reference;
 
 /** Bob's bank gives back what Alice's has paid. */
 class ReturnsTest extends GatewayFixture {
@@ -50,7 +57,8 @@ class ReturnsTest extends GatewayFixture {
     // A stranger's payment under the same UETR raises no cap.
     pay(network.wallet("provider"), bob, new Amount("MXN", 1000_00));
     String message = returns("a 400", "a 400.00", "a 20", "b 26.26", "c 20");
-    assertEquals(List.of("ACSC NARR", "ACSC NARR", "RJCT AM05", "RJCT AM09", "ACSC NARR"), run(BOBS, message));
+    assertEquals(List.of("ACSC NARR", "PDNG NARR", "PDNG NARR", "RJCT AM09", "ACSC NARR"), run(BOBS, message));
+    assertEquals(List.of("ACSC NARR"), run(BOBS, returns("a 400.00")));
     assertEquals(
         List.of("RJCT AM09", "ACSC NARR", "ACSC NARR", "RJCT AM09"),
         run(BOBS + "\noutbox = new\nsalt = new", returns("d 6.26", "c 20", "e 6.25", "f 0.20")));
@@ -74,6 +82,37 @@ class ReturnsTest extends GatewayFixture {
     expected.add("DBIT 25.00 " + UETR);
     Stream.of("20.00", "1.00", "0.31").forEach(it -> expected.add("CRDT " + it + " " + UETR + " AC04"));
     assertEquals(expected, rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReturnThatHasGainedOrLostItsIdIsNeitherPaidAgainNorRejected(boolean hadOne) throws Exception {
+    pay(alice, bob, cents(100_00));
+    String named = returns("a 40").replace("MXN", "USD");
+    String bare = named.replace("<RtrId>a</RtrId>", "");
+    assertEquals(List.of("ACSC NARR"), run(BOBS, hadOne ? named : bare));
+    assertEquals(List.of("PDNG NARR"), run(BOBS, hadOne ? bare : named));
+    assertEquals(List.of("ACSC NARR", "ACSC NARR"), run(BOBS, returns("b 20", "c 20").replace("MXN", "USD")));
+    assertEquals(List.of("PDNG NARR"), run(BOBS + "\noutbox = new", hadOne ? bare : named));
+    assertEquals(BOBS_BALANCE + 20_00, balance(bob, "USD"));
+  }
+
+  /** The connector of a2ceeff6 made its numbers from the reference as the payer had spelt it. */
+  @Test
+  void aConnectorsRefundCountsWhateverNumberItHas() throws Exception {
+    Order payment = client.order(alice, bob.address(), cents(100_00)).withReference(Reference.of(UETR));
+    Bytes word = Bytes.fromText("refund:" + client.submit(payment.signedBy(alice.signer())).id().bytes() + ":AC04");
+    var outbox = new Outbox(client, folder.resolve("connector"));
+    for (String spelling : List.of(UETR.toUpperCase(Locale.ROOT), UETR)) {
+      var number = new Reference(Reference.of("return 0 of " + alice.address() + " " + spelling + " USD").bytes());
+      Outbox.Group group = outbox.group();
+      Order refund = client.order(bob, alice.address(), cents(30_00)).withMemo(word);
+      var started = group.add(refund, List.of(new Outbox.Key(bob.address(), number)), it -> it.signedBy(bob.signer()));
+      group.start();
+      assertTrue(started.await().isApplied());
+    }
+    assertEquals(List.of("RJCT AM09", "ACSC NARR"), run(BOBS, returns("a 40.01", "b 40").replace("MXN", "USD")));
+    assertEquals(BOBS_BALANCE, balance(bob, "USD"));
   }
 
   @Test

@@ -31,7 +31,7 @@ class TransliterationTest extends GatewayFixture {
       assertEquals(Collections.nCopies(repeats.size(), "PDNG NARR"), run(settings, repeats));
       assertEquals(paid, run(settings, firsts));
     }
-    assertEquals(List.of("RJCT AM05"), run("17.05", List.of(firsts.get(0).replace("25.00", "26.00"))));
+    assertEquals(List.of("PDNG NARR"), run("17.05", List.of(firsts.get(0).replace("25.00", "26.00"))));
     assertEquals(before, balance(alice, "USD"));
   }
 

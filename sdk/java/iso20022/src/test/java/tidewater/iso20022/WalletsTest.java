@@ -44,7 +44,10 @@ class WalletsTest extends GatewayFixture {
     var transactions = List.of(inDollars());
     String settings = carols(carols);
     Runnable rival = () -> assertEquals(List.of(rivalsStatus + " NARR"), assertDoesNotThrow(() -> run(settings, transactions)));
-    assertEquals(List.of("ACSC"), settleAfter(rival, listing(alices), transactions));
+    // A payment from a wallet that its settings leave out may be an outsider's.
+    boolean lacksThePayer = alices.equals("none") && rivalsStatus.equals("ACSC");
+    assertEquals(List.of(lacksThePayer ? "PDNG" : "ACSC"), settleAfter(rival, listing(alices), transactions));
+    assertEquals(List.of("ACSC NARR"), run(listing(lacksThePayer ? "carol" : alices), transactions));
     assertEquals(List.of("ACSC NARR"), run(settings, transactions));
     assertEquals(List.of("ACSC NARR"), run(listing(alices), List.of(inDollars())), "the refused one holds nobody up");
     assertEquals(50_00, dollars());
