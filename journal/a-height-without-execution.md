@@ -31,4 +31,4 @@ Nobody signs results beyond an epoch's last block. So the quorum's height lies b
 
 Blocks without transfers are not signed, so on an idle network a lagging member still says "behind". It puts nothing off there.
 A poll used to stay open until its height was executed, so a member 20 s behind made one poll in 20 s. Now the poll ends, and its height waits in a queue.
-The end of the log and the state of governance are believed from a quorum too, and those need execution. They still wait for a lagging member while f are down.
+The end of the log is believed from a quorum too, and that needs execution. It still waits for a lagging member while f are down ([brink-4](bugs/brink-4-the-end-of-the-log-needs-a-quorum.md)). We thought the same of the state of governance, but a test showed that it goes on.

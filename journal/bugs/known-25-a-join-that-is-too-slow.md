@@ -41,3 +41,5 @@ The fault was another: `--declare-ready` declared after one run, however much ha
 **Tests.** `e14_a_join_ends_although_its_peer_is_three_times_as_fast` and `e14_a_thin_link_is_not_filled_with_second_copies` failed before, as did the simulator's `e14_a_member_whose_link_has_little_to_spare_joins_at_the_full_load`. Also `e14_a_peer_keeps_checkpoints_for_a_minute_while_state_is_fetched_and_never_longer`,
 `e14_a_validator_that_stands_aside_takes_no_batch_until_that_ends` and `e14_a_join_that_comes_no_closer_says_so_and_ends_once_its_peer_slows_down`.
 `a_member_declares_only_once_its_conversion_has_caught_up` tests the upgrade's rule with made-up times.
+
+**Open again,** for links of under about 40 Mbit/s. `e14_so_does_one_whose_link_carries_6_mbit_s` is marked.

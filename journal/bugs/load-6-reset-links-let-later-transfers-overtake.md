@@ -12,3 +12,5 @@
 **Cause,** by reading. A bare quorum needs every push to arrive. A batch whose pushes do is ordered at once. One that has lost a push waits for a bundle (D9), which needs the eight oldest batches at every signer, over the same links.
 
 **No fix.** Nothing promises an order among transfers that wait together, and such a network is not stable (P6). No transfer was dropped without an answer (P5). A fix would be work on speed: to resend a lost push when its link returns.
+
+**Open.** It is among the known issues, and `a_push_that_a_broken_link_has_lost_is_sent_again_when_the_link_returns` is marked.

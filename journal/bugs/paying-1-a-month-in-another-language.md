@@ -45,3 +45,7 @@ To doubt those is to doubt nearly every payroll, and then `--new` guards nothing
 ## Closed
 
 `pay-file` no longer guesses. A new run needs the payer's own count and total, and those differ. See [the connector on books](../the-connector-on-books.md). Every pair of the deleted rules' tests, the two marked ones too, is in `no_respelling_is_paid_again`.
+
+## Since the guesses went
+
+Those rules were deleted for control totals. A number with other zeros [is looked up again](admitted-1-a-respelled-file-is-paid-again.md). What stays **open** is a file whose paid references have all become something else, under a new name and with its full totals: `a_file_whose_references_have_all_become_dates_is_not_paid_again` is marked.

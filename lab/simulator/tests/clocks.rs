@@ -186,6 +186,9 @@ fn t2_a_bare_quorum_with_a_fast_clock_pays_nothing_until_that_is_set_right() {
     let mut later = run.submissions.iter().filter(|it| it.sent_at > corrected_at + RECOVERY);
     assert!(later.all(|it| it.position().is_some()));
     assert!(run.latencies(38.0..40.0).max().unwrap() < MOST_ERROR);
+    tidewater_testkit::expect_failure("listed-14", "no receipt", || {
+        assert!(first < lost_at + RECOVERY, "no receipt until {first}");
+    });
 }
 
 #[test]

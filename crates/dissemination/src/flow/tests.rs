@@ -124,3 +124,16 @@ fn d2_a_third_that_ignores_its_windows_gets_no_more_than_its_share() {
     let (share, wait_s) = (record.carried(10.0..60.0) / LOAD, record.longest_wait_s(10.0..60.0));
     assert!(share > 0.6 && wait_s < 0.6, "{share} of the rate, and {wait_s} s");
 }
+
+/// It returns a minute behind, takes the commits that it has missed, and has yet to execute them.
+#[test]
+fn d2_the_backlog_of_a_member_that_was_away_is_no_wait() {
+    let (Subject(_, limits), mut execution) = (subject(), super::Execution::default());
+    let time = Duration::from_secs(60);
+    execution.set_lag(super::ExecutionLag { time, lacks_batch: false, is_outrun: true });
+    execution.on_committed(60 * LOAD as u64, &limits);
+    let wait = execution.wait(&limits);
+    tidewater_testkit::expect_failure("listed-12", "it reports", || {
+        assert!(wait.is_zero(), "it reports {wait:?}");
+    });
+}

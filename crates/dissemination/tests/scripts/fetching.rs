@@ -122,6 +122,21 @@ fn d12_a_pause_does_not_make_a_validator_wait_as_long_again() {
     assert!(cluster.nodes[3].stored.contains_key(&missing.digest()));
 }
 
+/// With f down, a batch needs every push. On links that keep breaking, a bundle fares no better.
+#[test]
+fn a_push_that_a_broken_link_has_lost_is_sent_again_when_the_link_returns() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|_| true);
+    cluster.submit_one(0);
+    cluster.heal();
+    cluster.connect_all();
+    cluster.wait(ms(100));
+    let has_come = !cluster.nodes[1].stored.is_empty();
+    tidewater_testkit::expect_failure("load-6", "waits for a bundle", || {
+        assert!(has_come, "it waits for a bundle");
+    });
+}
+
 #[test]
 fn d12_a_full_window_does_not_hold_up_a_committed_batch() {
     let mut cluster = Cluster::with(4, |limits| limits.author_window_batches = 2);

@@ -9,7 +9,7 @@ use std::{slice, thread};
 use tidewater_client::{Answer, Lookup, Reason};
 use tidewater_node::Hooks;
 use tidewater_protocol::{
-    Currency, Height, Now, Timestamp, Transfer, TransferOrder, Uptime, WalletKey,
+    Currency, Height, Now, Position, Timestamp, Transfer, TransferOrder, Uptime, WalletKey,
 };
 use tidewater_validator::{Action, Event, Input, Machine, Message, Status};
 
@@ -139,6 +139,11 @@ fn c9_balances_are_confirmed_with_f_down_while_a_member_does_not_execute() {
             confirm().inspect(|it| assert!(acked <= it.statement.height)).is_ok()
         });
         is_over.store(true, SeqCst);
+    });
+    testnet.with_client(async |it| it.governance().await).unwrap();
+    let end = testnet.with_client(async |it| it.log(Position(1 << 40), 1).await);
+    tidewater_testkit::expect_failure("brink-4", "needs the member", || {
+        assert!(end.is_ok(), "the end of the log needs the member that lags");
     });
     let own = format!("/v1/wallets/{}/USD/balance", payer().id());
     assert_eq!(get(testnet.configs[3].api.listen, &own).0, 503, "it has no present state to give");

@@ -52,6 +52,21 @@ fn h11_a_member_that_reaches_nobody_gives_no_void_receipt() {
     wait_until("it answers on its operator's word", || has_receipt(&testnet, 0, &void));
 }
 
+/// It cannot tell an outage from a loss that the others have accepted without it.
+#[test]
+fn p2_a_member_that_reaches_nobody_still_gives_a_true_receipt() {
+    let mut testnet = Testnet::running(4);
+    let paid = testnet.transfer();
+    wait_until("it is paid", || testnet.pay(0, &paid).is_ok());
+    (0..4).for_each(|index| testnet.stop(index));
+    testnet.start(0, Hooks::default());
+    wait_for_replay(&testnet, 0, 1);
+    let is_given = has_receipt(&testnet, 0, &paid);
+    tidewater_testkit::expect_failure("listed-24", "behind", || {
+        assert!(is_given, "it says behind")
+    });
+}
+
 #[test]
 fn h11_a_member_that_reaches_nobody_gives_no_lost_handover() {
     let (mut testnet, _) = after_a_loss_of(Testnet::write(4), 1, 1);
