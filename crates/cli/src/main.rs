@@ -113,7 +113,7 @@ enum Command {
     /// Convert a data folder of protocol version 1 or 2, beside its old files.
     ///
     /// Run it as often as you like, while the old validator runs. Once the members have passed the
-    /// amendment to version 7, run it with --declare-ready. `tidewater node` converts the rest.
+    /// amendment to version 8, run it with --declare-ready. `tidewater node` converts the rest.
     Upgrade(upgrade::Upgrade),
     /// Found a network together with other firms.
     #[command(subcommand)]

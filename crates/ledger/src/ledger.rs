@@ -110,6 +110,9 @@ impl Ledger {
         if self.governance.has_lapsed(timestamp) {
             Arc::make_mut(&mut self.governance).drop_amendment();
         }
+        if block.header().marks_loss() {
+            Arc::make_mut(&mut self.governance).begin_loss_block();
+        }
     }
 
     fn advance_horizon(&mut self) {

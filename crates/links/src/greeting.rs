@@ -230,6 +230,10 @@ impl Greeter {
             {
                 return Err(io::Error::other("the handover ends its epoch before that began"));
             }
+            let losses = epochs.newest().configuration().accepted_losses();
+            if handover.statement.configuration.accepted_losses() < losses {
+                return Err(io::Error::other("the handover is from before an accepted loss"));
+            }
             epochs.extend(handover).map_err(io::Error::other)?;
         }
         Ok(())

@@ -188,7 +188,10 @@ impl Archiving {
 
     /// Makes the archive end where the data folder does, whose blocks after `last` have been dropped.
     pub(crate) fn end_at(&self, last: Height) -> Result<(), NodeError> {
-        self.finish(true)?;
+        // The network goes on from the data folder. Older history may be coded, or be lacking here too.
+        if let Err(error) = self.finish(true) {
+            tracing::warn!(%error, "going on, although the archive could not rebuild the data folder");
+        }
         self.store.commit_proof(last)?.iter().try_for_each(|it| self.archive.end_anchors_at(it))?;
         Ok(self.archive.empty_endings_after(self.store.epoch(), last)?)
     }

@@ -72,14 +72,15 @@ pub enum NodeError {
     /// [`accept_loss`](crate::accept_loss) was given another hash than the data folder's.
     #[error(
         "the data folder is in epoch {0}, whose hash is {1}. If any member or client knows a later \
-         handover, set trusted_handovers to a file that holds it"
+         handover, set trusted_handovers to a file that holds it. If no member has the blocks that lead \
+         to this one, see `The newest handover is lost` in docs/spec/accepted-loss.md"
     )]
     OtherHandover(Epoch, Digest),
     /// [`accept_loss`](crate::accept_loss) would revive an epoch that has ended.
     #[error(
         "the data folder is in epoch {0}, but this validator has signed in a later one. Set \
          trusted_handovers to a file that holds every handover. If no member has the blocks that \
-         lead there, see `A lost handover` in the archive's guide"
+         lead there, see `The newest handover is lost` in docs/spec/accepted-loss.md"
     )]
     EndedEpoch(Epoch),
     /// [`accept_loss`](crate::accept_loss) lacks the consent of the signer's operator.

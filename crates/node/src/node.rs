@@ -84,7 +84,7 @@ impl Node {
         let turn = TurnFile::open(&config.data, clock.now().ledger)?;
         restored.carryover.hold_turn_until(turn.ends_at().map(|it| clock.now().uptime_at(it)));
         let newest = hooks.newest_version;
-        let mut machines = machines(config, hooks.machine, newest);
+        let mut machines = machines(config, hooks.machine, newest, &identity);
         let memory = memory.for_epoch(&seat.epochs, guests, restored.executed_timestamp);
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
@@ -217,10 +217,16 @@ fn plan_memory(
     Ok(memory)
 }
 
-fn machines(config: &NodeConfig, wrap: WrapMachine, newest_version: u32) -> Machines {
+fn machines(
+    config: &NodeConfig,
+    wrap: WrapMachine,
+    newest_version: u32,
+    identity: &Identity,
+) -> Machines {
     let join_lead = Duration::from_secs(config.snapshots.join_lead_s.into());
     let settings = tidewater_validator::Config { join_lead, ..Default::default() };
-    Machines { settings, wrap, newest_version, signer: Contact::Unheard }
+    let voted_until = identity.voted_until;
+    Machines { settings, wrap, newest_version, signer: Contact::Unheard, voted_until }
 }
 
 fn spawn_disk_threads(

@@ -114,16 +114,22 @@ impl Election {
         {
             return;
         }
-        let draw = parent.draw_in(view.round);
+        let is_after_loss = view.is_loss_block_due(&parent);
+        let (draw, timestamp, date) = if is_after_loss {
+            let Some((timestamp, date)) = view.times_after_loss(&parent) else { return };
+            (view.draw_after_loss(&parent), timestamp, date)
+        } else {
+            // It is never dated ahead, or a validator with a slow clock would pass it over.
+            let timestamp = view.clocks.ledger.max(earliest_child_of(&parent));
+            (parent.draw_in(view.round), timestamp, view.dating(&parent).choose(timestamp))
+        };
         let ticket = match std::mem::replace(&mut self.candidacy, Candidacy::WithSigner) {
             Candidacy::Drawn(drawn, signature) if drawn == Ticket(draw) => signature,
             _ => return out.push(Action::Sign(Unsigned::Ticket(view.round, Ticket(draw)))),
         };
-        // A candidate is never dated ahead, or a validator with a slow clock would pass it over.
-        let timestamp = view.clocks.ledger.max(earliest_child_of(&parent));
         let mut body = BlockBody::default();
         let lot = Ticket(draw).lot_of(view.me, &ticket, &view.committee);
-        if is_likely_to_win(lot, view.committee.size()) && view.may_order() {
+        if is_likely_to_win(lot, view.committee.size()) && view.may_order() && !is_after_loss {
             body.bundles = pool.bundles.select(timestamp, blocks.chain());
         }
         let header = BlockHeader {
@@ -131,7 +137,7 @@ impl Election {
             height: parent.block.height.next(),
             parent: parent.block.digest,
             timestamp,
-            date: view.dating(&parent).choose(timestamp),
+            date,
             proposer: view.me,
             successor: None,
             draw,
@@ -228,12 +234,17 @@ fn is_likely_to_win(lot: Digest, size: usize) -> bool {
 /// has accepted the parent's, which a lying leader may have put beyond the reach of a slow clock.
 fn is_in_place(Proposal { block, sync_info, .. }: &Proposal, view: &View) -> bool {
     let parent = sync_info.certified_vote(&view.committee);
-    block.is_child_of(&parent.block)
+    let is_valid = if view.is_loss_block_due(&parent) {
+        view.admits_after_loss(block, &parent)
+    } else {
+        block.header().draw == parent.draw_in(view.round)
+            && block.timestamp() > parent.timestamp
+            && view.accepts_times_of(block, &parent)
+            && (view.earliest_vote_for(block) <= view.now
+                || block.timestamp() == earliest_child_of(&parent))
+    };
+    is_valid
+        && block.is_child_of(&parent.block)
         && block.header().successor.is_none()
-        && block.header().draw == parent.draw_in(view.round)
-        && block.timestamp() > parent.timestamp
-        && view.accepts_times_of(block, &parent)
-        && (view.earliest_vote_for(block) <= view.now
-            || block.timestamp() == earliest_child_of(&parent))
         && !view.suspects.banned().contains(block.header().proposer)
 }

@@ -34,6 +34,7 @@ mod handshake;
 mod job;
 mod lag;
 mod leader_watch;
+mod loss;
 mod machine;
 mod message;
 mod outbox;

@@ -60,6 +60,9 @@ pub enum Message {
     Abstention(Round),
     /// The sender takes this many microseconds to vouch for a batch (L11).
     Delay(u32),
+    /// In place of a [`Self::Pong`]: "I have accepted a loss, and the ledger's time may have come this
+    /// far in the lost blocks" (S14).
+    PongAfterLoss(Pong, Timestamp),
 }
 
 /// A block, and the proofs that entitle its sender to propose it.
@@ -142,9 +145,9 @@ impl Message {
             Self::Timeout { timeout, sync_info } => {
                 timeout.share.signer == sender && sync_info.is_coherent()
             }
-            Self::SyncInfo(sync_info) | Self::Pong(Pong { sync_info, .. }) => {
-                sync_info.is_coherent()
-            }
+            Self::SyncInfo(sync_info)
+            | Self::Pong(Pong { sync_info, .. })
+            | Self::PongAfterLoss(Pong { sync_info, .. }, _) => sync_info.is_coherent(),
             Self::Bundles(certificates) => {
                 let is_sound = |Bundle { author, batches, .. }: &Bundle| {
                     committee.contains(*author) && batches.len() <= Bundle::MAX_BATCHES
@@ -166,7 +169,9 @@ impl Message {
     pub fn reached(&self) -> Option<&Vote> {
         match self {
             Self::Vote(vote) => Some(&vote.statement),
-            Self::SyncInfo(sync_info) | Self::Pong(Pong { sync_info, .. }) => {
+            Self::SyncInfo(sync_info)
+            | Self::Pong(Pong { sync_info, .. })
+            | Self::PongAfterLoss(Pong { sync_info, .. }, _) => {
                 sync_info.certified.as_ref().map(|qc| &qc.statement)
             }
             _ => None,
@@ -192,6 +197,7 @@ impl Message {
             Self::DoubleProposal(_) => "double-proposal",
             Self::Abstention(_) => "abstention",
             Self::Delay(_) => "delay",
+            Self::PongAfterLoss(..) => "pong-after-loss",
         }
     }
 }

@@ -46,7 +46,7 @@ impl RollCall {
     /// The peers whose claims this validator has no proofs or no blocks for yet. Its first pledge
     /// syncs those proofs and raises its mark, so a later start waits for nobody.
     pub fn awaited(&self, view: &View) -> impl Iterator<Item = ValidatorIndex> {
-        let ours = view.sync_info();
+        let (ours, me, root) = (view.sync_info(), view.me, view.committee.root().height);
         let is_proven = move |(reach, committed): (Reach, Rank)| {
             // A QC that is outranked may be on a longer branch, which counts for nothing.
             let certified = reach.certified.height.min(ours.certified_rank().height);
@@ -55,6 +55,9 @@ impl RollCall {
                 && self.held >= certified.max(committed.height)
         };
         let open = self.claims.iter().take_while(|_| view.safety.has_blank_mark());
-        open.filter(move |(_, claim)| !claim.is_some_and(is_proven)).map(|(&peer, _)| peer)
+        // A handover may be all that is left of its epoch, and the members must then give it up.
+        let lacks_root = move |peer| peer == me && self.held < root;
+        open.filter(move |&(&peer, claim)| lacks_root(peer) || !claim.is_some_and(is_proven))
+            .map(|(&peer, _)| peer)
     }
 }

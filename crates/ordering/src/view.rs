@@ -8,6 +8,7 @@ use tidewater_protocol::{
 };
 
 use crate::dating::Dating;
+use crate::loss::Acceptances;
 use crate::peers::Peers;
 use crate::safety::Safety;
 use crate::sync_info::SyncInfo;
@@ -36,6 +37,7 @@ pub(crate) struct View {
     pub timing: Timing,
     pub peers: Peers,
     pub suspects: Bans,
+    pub acceptances: Acceptances,
 }
 
 impl View {

@@ -116,6 +116,14 @@ impl Configuration {
         self.version >= version
     }
 
+    /// Counts a loss, and raises the version to one that has that count (G15).
+    pub(crate) fn count_loss(&mut self) {
+        let count = AddedParameter::AcceptedLosses;
+        self.version = self.version.max(count.first_version());
+        let losses = self.accepted_losses().saturating_add(1);
+        self.parameters.added.insert(count, losses);
+    }
+
     /// Whether this build knows no later version.
     pub fn is_newest(&self) -> bool {
         self.has_reached(NEWEST_VERSION)

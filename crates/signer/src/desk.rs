@@ -101,13 +101,16 @@ impl Desk {
         requests: &[Request],
     ) -> io::Result<Vec<Reply>> {
         let mut marks = self.marks.lock();
-        let mut allowed = Vec::new();
+        let (mut allowed, mut voted_in) = (Vec::new(), None);
         for request in requests {
             let mut message = None;
             if let (Request::Enter(entry), Some(_)) = (request, &key) {
                 match marks.get(network).after(entry) {
                     Ok(raised) => {
                         marks.set(network, raised)?;
+                        if entry.pledge.is_some_and(|it| it.is_ordinary_vote()) {
+                            voted_in = Some(entry.epoch);
+                        }
                         message = entry.pledge.map(|pledge| pledge.message(network, entry.epoch));
                     }
                     Err(reason) => tracing::warn!(%reason, "refused to sign"),
@@ -116,6 +119,7 @@ impl Desk {
             allowed.push((marks.get(network), message));
         }
         marks.sync()?;
+        voted_in.into_iter().for_each(|epoch| marks.on_ordinary_vote(epoch));
         drop(marks);
         let (key, voters) =
             (key.map(|it| it.into_signer(ValidatorIndex(0))), self.keys.read().voters());

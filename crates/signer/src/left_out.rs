@@ -27,6 +27,9 @@ pub struct LeftOut {
     /// Or before this.
     #[borsh(deserialize_with = "read_if_any")]
     pub lineage: Option<Lineage>,
+    /// Or before this: the latest timestamp that the keys had voted for. The signer fills it in.
+    #[borsh(deserialize_with = "read_if_any")]
+    pub voted_until: Option<Timestamp>,
 }
 
 /// What tells a backup that may hold undone blocks from one that cannot.

@@ -30,6 +30,7 @@ mod mark_file;
 mod marks;
 mod retirement;
 mod server;
+mod time_file;
 mod wire;
 
 pub use desk::Desk;

@@ -11,6 +11,7 @@ use crate::Keys;
 use crate::files::MARK_FILE;
 use crate::left_out::{LeftOut, LeftOutFile};
 use crate::mark_file::{self, MarkFile};
+use crate::time_file::TimeFile;
 
 /// Keys serve a second network only if one is founded again.
 const MAX_NETWORKS: usize = 8;
@@ -41,10 +42,13 @@ impl Record {
 pub struct Marks {
     file: MarkFile,
     left_out: LeftOutFile,
+    time: TimeFile,
     synced: Record,
     newest: Record,
     /// Names every loss that this process finds. What was signed during an earlier one is unknown.
     loss: u64,
+    /// The epoch of the last ordinary vote that this process has signed.
+    voted_in: Option<Epoch>,
 }
 
 impl Marks {
@@ -66,9 +70,12 @@ impl Marks {
         for (_, mark) in newest.marks.iter_mut().filter(|(_, mark)| mark.loss.is_some()) {
             *mark = mark.lost(loss);
         }
-        let marks = Self { file, left_out: LeftOutFile::of(folder, keys), synced, newest, loss };
-        marks.forget_ended_loss();
-        Ok(marks)
+        let (left_out, mut time) = (LeftOutFile::of(folder, keys), TimeFile::of(folder));
+        // A power cut may have undone its last writes, and the mark may be about to be given up.
+        if let Some((network, mark)) = synced.marks.first() {
+            time.note(*network, mark.voted_until());
+        }
+        Ok(Self { file, left_out, time, synced, newest, loss, voted_in: None })
     }
 
     /// Gives a new signer's folder the marks in `file`, which a validator wrote with the secret
@@ -102,6 +109,7 @@ impl Marks {
             )));
         }
         marks.insert(0, (network, mark));
+        self.time.note(network, mark.voted_until());
         Ok(())
     }
 
@@ -133,14 +141,14 @@ impl Marks {
         if !self.may_accept_loss(network) {
             return Err(io::Error::other("it still has its mark"));
         }
-        self.left_out.write(left_out)
+        self.left_out.write(&LeftOut { voted_until: self.time.get(network), ..left_out.clone() })
     }
 
     pub(crate) fn left_out(&self, network: NetworkId) -> io::Result<Option<LeftOut>> {
         match self.left_out.read() {
             // Its first write may have been cut short.
             Err(_) if self.may_accept_loss(network) => Ok(None),
-            read => Ok(read?.filter(|it| self.get(network).epoch <= it.epoch)),
+            read => read,
         }
     }
 
@@ -152,17 +160,17 @@ impl Marks {
     pub(crate) fn sync(&mut self) -> io::Result<()> {
         if self.newest != self.synced {
             self.file.write(&self.newest)?;
-            let before = std::mem::replace(&mut self.synced, self.newest.clone());
-            if before.lowest_epoch() != self.synced.lowest_epoch() {
-                self.forget_ended_loss();
-            }
+            self.synced = self.newest.clone();
         }
         Ok(())
     }
 
-    /// Only the mark tells that the record's epoch has ended, so the record must not outlast that mark.
-    fn forget_ended_loss(&self) {
-        if let Ok(Some(record)) = self.left_out.read()
+    /// Notes that such a vote is synced. An acceptance can outlast its epoch, and only that vote
+    /// shows that it has ended (S14).
+    pub(crate) fn on_ordinary_vote(&mut self, epoch: Epoch) {
+        if self.voted_in.replace(epoch) != Some(epoch)
+            && let Ok(Some(record)) = self.left_out.read()
+            && record.epoch < epoch
             && Some(record.epoch) < self.synced.lowest_epoch()
             && let Err(error) = self.left_out.remove()
         {

@@ -61,7 +61,7 @@ pub enum Reply {
     Proof(ValidatorPublicKey, Signature),
     /// Why the signer cannot go on. It closes the connection.
     Failure(#[borsh(deserialize_with = "codec::read_text")] String),
-    /// Who is left out, unless the mark is beyond that epoch.
+    /// Who is left out, unless its keys have since voted as usual in a later epoch.
     LeftOut(Option<LeftOut>),
     /// A loss has been accepted in some epoch, but the record of that cannot be read.
     DamagedLeftOut,

@@ -106,6 +106,13 @@ impl Story {
         let rows = vec![Row::new(own[0].author, own.iter().map(|it| it.digest().hash()))];
         let link_key = network.link_signer(own[0].author);
         let statement = StorageStatement::new(rows, &*link_key, &network.committee);
+        let pong = Pong {
+            pinged_at: START,
+            sync_info: sync_info.clone(),
+            quorum_round_trip_us: Some(160_000),
+            leader_round_trip_us: Some(90_000),
+            asks_for_closing: true,
+        };
         let messages = [
             Ordering::Proposal(Proposal { ticket: Some(proposal.signature), ..proposal.clone() }),
             Ordering::Vote(self.signed(vote)),
@@ -116,13 +123,8 @@ impl Story {
             Ordering::Bundles(vec![certificate]),
             Ordering::Statement { statement, own },
             Ordering::Ping(START),
-            Ordering::Pong(Pong {
-                pinged_at: START,
-                sync_info,
-                quorum_round_trip_us: Some(160_000),
-                leader_round_trip_us: Some(90_000),
-                asks_for_closing: true,
-            }),
+            Ordering::Pong(pong.clone()),
+            Ordering::PongAfterLoss(pong, START),
             Ordering::Fetch(Fetch { height: block.height, digest: block.digest, above: Height(0) }),
             Ordering::Blocks(vec![self.block.clone()]),
             Ordering::Rival(rival),

@@ -49,7 +49,7 @@ enum Command {
         /// The folder to make.
         #[arg(long, default_value = FOLDER)]
         dir: PathBuf,
-        /// The network has handed over to protocol version 7, although this validator missed that.
+        /// The network has handed over to protocol version 8, although this validator missed that.
         #[arg(long)]
         missed_handover: bool,
         /// Only make the folder, while the old program goes on running. The upgrade from protocol

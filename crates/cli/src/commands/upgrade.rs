@@ -85,7 +85,7 @@ impl Upgrade {
         } else if declares {
             "This member is ready. Once all are, the old validators halt: start this program then."
         } else {
-            "Once the amendment to version 7 is pending, run this again with --declare-ready."
+            "Once the amendment to version 8 is pending, run this again with --declare-ready."
         };
         let warning = gap.map(|gap| format!("But {gap}. {AFTER_A_GAP}.\n")).unwrap_or_default();
         let value = json!({
@@ -123,7 +123,7 @@ impl Upgrade {
             it.next.is_supported_by(NEWEST_VERSION) && !it.next.only_upgrades_with(NEWEST_VERSION)
         });
         let pending = raises.context(
-            "this validator has not seen an amendment to version 7; pass one, and let it catch up",
+            "this validator has not seen an amendment to version 8; pass one, and let it catch up",
         )?;
         let named = |key: &&WalletKey| {
             pending.next.validators.iter().any(|member| member.link_key == key.id().into())
@@ -200,7 +200,7 @@ pub fn before_start(config: &mut NodeConfig) -> anyhow::Result<Option<Unfinished
         if !conversion.has_handover() {
             output::note(
                 "warning: the data folder is of a former protocol, in which this program never \
-                 votes. It waits for its peers to send the handover to version 7. If there has been \
+                 votes. It waits for its peers to send the handover to version 8. If there has been \
                  none, start the old program again, and see `tidewater upgrade --help`.\n",
             );
         }

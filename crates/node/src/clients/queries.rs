@@ -25,6 +25,8 @@ const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct Progress {
     pub(crate) status: Status,
     pub(crate) is_shunned: bool,
+    /// Whether execution has long stood still before a final block.
+    pub(crate) lacks_blocks: bool,
     /// By index.
     pub(crate) members: Arc<[Standing]>,
     pub(crate) is_member: bool,
@@ -38,7 +40,14 @@ impl Progress {
         is_shunned: bool,
         members: Arc<[Standing]>,
     ) -> Self {
-        Self { status, is_shunned, members, is_member, published: Instant::now() }
+        Self {
+            status,
+            is_shunned,
+            lacks_blocks: false,
+            members,
+            is_member,
+            published: Instant::now(),
+        }
     }
 
     pub(crate) fn at_start() -> Self {

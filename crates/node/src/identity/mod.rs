@@ -5,9 +5,11 @@ mod trust;
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tidewater_protocol::{
-    Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
+    Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, Timestamp,
+    ValidatorIndex,
 };
 use tidewater_replica::Undone;
 use tidewater_setup::{Custody, FileError, InFile, Keyring, NodeConfig, ValidatorKeys, parse_file};
@@ -27,6 +29,10 @@ pub(crate) struct Identity {
     pub(crate) founders: Arc<Committee>,
     pub(crate) keyring: Keyring,
     loss: Option<AcceptedLoss>,
+    /// Whether that loss may outlast its epoch. Only the signer can tell that it has not ended (S14).
+    is_loss_open: AtomicBool,
+    /// The latest timestamp that the signer had voted for when it was accepted, or zero.
+    pub(crate) voted_until: Timestamp,
 }
 
 /// What a start has learned of an accepted loss.
@@ -35,8 +41,10 @@ pub(crate) struct Recalled {
     loss: Option<AcceptedLoss>,
     /// Whether the signer has a record that it cannot read.
     is_damaged: bool,
-    /// Whether the signer has none. It drops its record once it has signed in a later epoch.
+    /// Whether the signer has none. It drops its record once it has voted as usual in a later epoch.
     is_over: bool,
+    /// See [`Identity::voted_until`]. There is none unless the signer has shown its record.
+    voted_until: Option<Timestamp>,
 }
 
 /// This validator's place in one epoch.
@@ -48,8 +56,10 @@ pub(crate) struct Seat {
     /// The first index beyond the committee, if this validator is not a member.
     me: ValidatorIndex,
     pub(crate) caller: Caller,
-    /// The loss that its operator has accepted in this epoch.
+    /// The loss that its operator has accepted, if that holds in this epoch.
     pub(crate) loss: Option<AcceptedLoss>,
+    /// Whom that leaves out.
+    left_out: SignerSet,
     /// The handover of a later epoch in which it has left members out, as after a restore.
     pub(crate) later_loss: Option<Digest>,
 }
@@ -80,7 +90,8 @@ impl Identity {
 
         let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
         let loss = AcceptedLoss::read(&config.data);
-        Ok((Self { genesis, founders, keyring, loss }, opening))
+        let (is_loss_open, voted_until) = Default::default();
+        Ok((Self { genesis, founders, keyring, loss, is_loss_open, voted_until }, opening))
     }
 
     /// Gives a folder that is about to be rebuilt the loss that its archive knows of.
@@ -108,9 +119,10 @@ impl Identity {
     ) -> Result<(Recalled, Option<LateRecall>), NodeError> {
         self.take_up_loss(config, store, archive)?;
         let seat = self.seat_of(store);
-        let is_damaged = match AcceptedLoss::recall(custody, &seat) {
-            Ok(loss) => {
-                return Ok((Recalled { is_over: loss.is_none(), loss, is_damaged: false }, None));
+        let is_damaged = match AcceptedLoss::recall_with_time(custody, &seat) {
+            Ok(recalled) => {
+                let (is_over, (loss, voted_until)) = (recalled.is_none(), recalled.unzip());
+                return Ok((Recalled { is_over, loss, is_damaged: false, voted_until }, None));
             }
             Err(error) => matches!(error, NodeError::DamagedLossRecord),
         };
@@ -120,7 +132,8 @@ impl Identity {
         let archived = is_due.then(|| AcceptedLoss::archived(self, archive)).flatten();
         let archived = archived.filter(|it| it.holds_in(&seat));
         let late = LateRecall::new(seat, archived.clone().or(self.loss.clone()));
-        Ok((Recalled { loss: archived, is_damaged, is_over: false }, (!is_damaged).then_some(late)))
+        let recalled = Recalled { loss: archived, is_damaged, is_over: false, voted_until: None };
+        Ok((recalled, (!is_damaged).then_some(late)))
     }
 
     /// What must not come back from the archive: by the record that was `recalled`, or else the folder's.
@@ -145,6 +158,8 @@ impl Identity {
             loss.write(&config.data)?;
             self.loss = Some(loss);
         }
+        self.is_loss_open = (recalled.voted_until.is_some() || recalled.is_damaged).into();
+        self.voted_until = recalled.voted_until.unwrap_or_default();
         // The records that are left may all be those of an earlier loss.
         if recalled.is_damaged
             && !self.seat_of(store).committee.configuration().rules().losses_end_epochs
@@ -152,6 +167,11 @@ impl Identity {
             return Err(NodeError::DamagedLossRecord);
         }
         Ok(())
+    }
+
+    /// A quorum has gone on without accepting the loss, so it ends with this epoch.
+    pub(crate) fn on_loss_refuted(&self) {
+        self.is_loss_open.store(false, Relaxed);
     }
 
     fn seat_of(&self, store: &Store) -> Seat {
@@ -198,8 +218,15 @@ impl Identity {
         });
         let caller = Custody::caller(committee.network(), &keys);
         let later_loss = self.loss.as_ref().and_then(|it| it.handover_beyond(&epochs));
-        let seat = Seat { me, caller, epochs, committee, keys, loss: None, later_loss };
-        Seat { loss: self.loss.clone().filter(|it| it.holds_in(&seat)), ..seat }
+        let (loss, left_out) = Default::default();
+        let seat = Seat { me, caller, epochs, committee, keys, loss, left_out, later_loss };
+        let is_open = self.is_loss_open.load(Relaxed);
+        let holds = |it: &AcceptedLoss| {
+            it.holds_in(&seat) || (is_open && it.awaits_loss_block(&seat.epochs))
+        };
+        let loss = self.loss.clone().filter(holds);
+        let left_out = loss.as_ref().map(|it| it.left_out_of(&seat.epochs)).unwrap_or_default();
+        Seat { loss, left_out, ..seat }
     }
 }
 
@@ -224,7 +251,7 @@ impl Seat {
 
     /// Whether it neither hears this peer nor tells it anything (H11).
     pub(crate) fn leaves_out(&self, peer: ValidatorIndex) -> bool {
-        self.loss.as_ref().is_some_and(|it| it.left_out.contains(peer))
+        self.left_out.contains(peer)
     }
 
     /// The peers that must show what they hold before it signs (S11).

@@ -1,5 +1,5 @@
-//! What `accept-loss` leaves in the data folder, the archive and the signer. It holds for one epoch
-//! (S11, H11).
+//! What `accept-loss` leaves in the data folder, the archive and the signer. It holds until a loss
+//! block ends an epoch, or before version 6 for one epoch (S11, S14, H11).
 
 use std::path::Path;
 use std::time::SystemTime;
@@ -10,7 +10,9 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
-use tidewater_protocol::{Digest, Epochs, Rank, SignerSet, Timestamp};
+use tidewater_protocol::{
+    Configuration, Digest, Epoch, Epochs, Handover, Rank, SignerSet, Timestamp,
+};
 use tidewater_replica::Undone;
 use tidewater_setup::{InFile, parse_file, write_file};
 use tidewater_signer::{Acceptance, LeftOut, Lineage, Reply, Request};
@@ -31,7 +33,7 @@ pub(crate) struct AcceptedLoss {
     /// The hash of the handover that began that epoch, or of genesis.
     handover: Digest,
     /// The members that the network goes on without. They may hold the abandoned blocks.
-    pub(crate) left_out: SignerSet,
+    left_out: SignerSet,
     /// A random number, if blocks were dropped. A folder that lacks it may still hold them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) drop_id: Option<u32>,
@@ -163,7 +165,8 @@ impl AcceptedLoss {
             let ancestor = self.ancestors().find(|it| Some(it.id) == id);
             ancestor.or(self.acceptance).is_some_and(|it| it.kept < (held.round, held.height))
         } else {
-            self.is_reached_by(epochs)
+            // H10 judges the blocks before a loss block by its handover.
+            self.is_reached_by(epochs) && !self.is_counted_in(epochs)
         };
         if is_further { Err(NodeError::HoldsUndoneBlocks) } else { Ok(()) }
     }
@@ -231,6 +234,7 @@ impl AcceptedLoss {
             drop_id: self.drop_id,
             acceptance: self.acceptance,
             lineage: self.lineage.clone(),
+            voted_until: None,
         });
         custody.call(seat.committee.network(), &seat.keys, &request)?;
         Ok(())
@@ -238,6 +242,14 @@ impl AcceptedLoss {
 
     /// The signer's copy.
     pub(crate) fn recall(custody: &Custody, seat: &Seat) -> Result<Option<Self>, NodeError> {
+        Ok(Self::recall_with_time(custody, seat)?.map(|(loss, _)| loss))
+    }
+
+    /// With the latest timestamp that the signer had voted for, or zero.
+    pub(crate) fn recall_with_time(
+        custody: &Custody,
+        seat: &Seat,
+    ) -> Result<Option<(Self, Timestamp)>, NodeError> {
         Ok(match custody.call(seat.committee.network(), &seat.keys, &Request::LeftOut)? {
             Reply::LeftOut(Some(LeftOut {
                 handover,
@@ -245,8 +257,12 @@ impl AcceptedLoss {
                 drop_id,
                 acceptance,
                 lineage,
+                voted_until,
                 ..
-            })) => Some(Self { handover, left_out: members, drop_id, acceptance, lineage }),
+            })) => Some((
+                Self { handover, left_out: members, drop_id, acceptance, lineage },
+                voted_until.unwrap_or_default(),
+            )),
             Reply::DamagedLeftOut => return Err(NodeError::DamagedLossRecord),
             _ => None,
         })
@@ -258,7 +274,44 @@ impl AcceptedLoss {
     }
 
     fn is_reached_by(&self, epochs: &Epochs) -> bool {
-        epochs.includes(self.handover) || self.handover == epochs.first().genesis_hash()
+        epochs.epoch_of(self.handover).is_some()
+    }
+
+    /// The configuration in which it was accepted, and the handovers since.
+    fn place_in<'a>(&self, epochs: &'a Epochs) -> Option<(&'a Configuration, Vec<&'a Handover>)> {
+        let epoch = epochs.epoch_of(self.handover)?;
+        let all = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+        let (earlier, later): (Vec<_>, _) = all.partition(|it| it.epoch <= epoch);
+        Some((earlier.last().map_or(epochs.first().configuration(), |it| &it.configuration), later))
+    }
+
+    /// Whether a loss block has ended it. A backup can bring the loss block of an earlier acceptance
+    /// back, which must not count. A wrong clock costs one more loss block at most.
+    fn is_counted_in(&self, epochs: &Epochs) -> bool {
+        self.place_in(epochs).is_some_and(|(accepted_in, later)| {
+            let before = accepted_in.accepted_losses();
+            let counts = |it: &&&Handover| it.configuration.accepted_losses() > before;
+            let first = later.iter().find(counts);
+            first.is_some_and(|it| self.precedes(it.last.date()))
+                || epochs.newest().configuration().accepted_losses() > before + 1
+        })
+    }
+
+    /// Whether it still awaits its loss block (S14). A handover that was made before, or is made again
+    /// from kept blocks, leads to an epoch in which the lost blocks may lie.
+    pub(crate) fn awaits_loss_block(&self, epochs: &Epochs) -> bool {
+        self.place_in(epochs).is_some_and(|(it, _)| it.rules().losses_end_epochs)
+            && !self.is_counted_in(epochs)
+    }
+
+    /// Those whom it leaves out, by their places in the newest committee. No member changes its name.
+    pub(crate) fn left_out_of(&self, epochs: &Epochs) -> SignerSet {
+        let Some((accepted_in, _)) = self.place_in(epochs) else { return SignerSet::default() };
+        let absent =
+            self.left_out.iter().filter_map(|it| accepted_in.validators.get(it.as_usize()));
+        let (names, newest) = (Vec::from_iter(absent.map(|it| &it.name)), epochs.newest());
+        let members = newest.members().zip(&newest.configuration().validators);
+        members.filter(|(_, it)| names.contains(&&it.name)).map(|(index, _)| index).collect()
     }
 
     /// Tells this member's copy from another's.
@@ -295,6 +348,8 @@ impl LateRecall {
     /// Whether the start was right. Call it whenever the signer has shown its mark, until it can tell.
     pub(crate) fn confirms(&self, custody: &Custody) -> io::Result<bool> {
         match AcceptedLoss::recall(custody, &self.seat) {
+            // Only a start that has heard the signer can date a loss block, or carry on to a later epoch.
+            Ok(Some(recalled)) if recalled.awaits_loss_block(&self.seat.epochs) => Ok(false),
             Ok(recalled) => Ok(recalled.is_none() || recalled == self.assumed),
             // The next start decides whether it can do without the record.
             Err(NodeError::DamagedLossRecord) => Ok(false),

@@ -97,7 +97,7 @@ pub(crate) fn voting_record(entry: &VotingEntry) -> VotingRecord {
     codec::decode(&entry.body).expect("a record with a good checksum is one that we wrote")
 }
 
-fn is_complete(store: &Store, block: &Block) -> bool {
+pub(super) fn is_complete(store: &Store, block: &Block) -> bool {
     block.batches().iter().all(|it| store.holds_batch(it.digest()))
 }
 

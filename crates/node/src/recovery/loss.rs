@@ -14,13 +14,15 @@ use crate::identity::Identity;
 use crate::node::open_store;
 use crate::recovery::accepted_loss::AcceptedLoss;
 use crate::recovery::incomplete::{drop_incomplete, voting_record};
+use crate::recovery::lost_handover::drop_handovers_after;
 use crate::{Custody, NodeConfig, NodeError, SetupError};
 
 /// Lets a stopped validator sign again from whatever its data folder holds, although it may have
 /// signed more. That can fork the log and undo acknowledged transfers.
 ///
 /// `newest` is the hash of the network's newest handover, or of genesis if there has been none. The
-/// folder must be in that epoch, and the mark in no later one. If the mark is lost, only that hash
+/// folder must be in that epoch, or lack the blocks that end it, and the mark be in no later one.
+/// If the mark is lost, only that hash
 /// keeps this from reviving an epoch that has ended. Returns the epoch.
 pub fn accept_loss(config: &NodeConfig, newest: Digest) -> Result<Epoch, NodeError> {
     accept_loss_without(config, newest, &[])
@@ -33,6 +35,7 @@ pub fn accept_loss_without(
     newest: Digest,
     without: &[String],
 ) -> Result<Epoch, NodeError> {
+    drop_handovers_after(config, newest)?;
     rebuild(config)?;
     reset_mark(
         config,
@@ -50,6 +53,7 @@ pub fn accept_loss_and_drop_incomplete(
     without: &[String],
     even_held: bool,
 ) -> Result<Epoch, NodeError> {
+    drop_handovers_after(config, newest)?;
     rebuild(config)?;
     reset_mark(config, newest, Occasion::Loss { without, drops_incomplete: true, even_held })
 }

@@ -4,4 +4,6 @@ pub(crate) mod accepted_loss;
 pub(crate) mod incomplete;
 pub(crate) mod loss;
 pub(crate) mod loss_inquiry;
+mod lost_handover;
 pub(crate) mod reception;
+pub(crate) mod standstill;

@@ -32,6 +32,7 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
         |since: Option<_>| since.is_some_and(|it| it + LONGEST_DELAY < parts.clock.now().uptime);
     let is_refusing = has_lasted(progress.status.refusing_since);
     let is_passed_over = has_lasted(progress.status.dissemination.uncommitted_since);
+    let lacks_blocks = progress.lacks_blocks;
     drop(progress);
     let obstacle = match hindrance {
         Some(Hindrance::Stopping) => "stopping",
@@ -59,6 +60,9 @@ pub(crate) fn obstacle(parts: &Parts) -> Option<String> {
             if let Some(replay) = unfinished_replay(parts) =>
         {
             return Some(replaying(replay) + ", whose chunk it fetches");
+        }
+        Some(Hindrance::Starting | Hindrance::Behind) if lacks_blocks => {
+            "behind: it waits for blocks that are final, and that no peer has supplied for 20 s"
         }
         Some(Hindrance::Starting) => "starting",
         Some(Hindrance::Behind) => "behind",

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Block, Epoch, Lane, Now, Recipients, Uptime, ValidatorIndex};
+use tidewater_protocol::{Block, Epoch, Lane, Now, Recipients, Timestamp, Uptime, ValidatorIndex};
 use tidewater_replica::Error;
 use tidewater_validator::{
     Action, Carryover, Config, Contact, Event, Execution, Input, LossMessage, Machine, Message,
@@ -21,6 +21,7 @@ use crate::metrics::{Stage, Tracer};
 use crate::parts::Parts;
 use crate::recovery::loss_inquiry::LossInquiry;
 use crate::recovery::reception::Listener;
+use crate::recovery::standstill::Standstill;
 use crate::reports::members::Members;
 use crate::{MemoryPlan, NodeError, WrapMachine};
 
@@ -36,6 +37,8 @@ pub(crate) struct Machines {
     /// What the last machine was told of the signer.
     pub(crate) signer: Contact,
     pub(crate) newest_version: u32,
+    /// See [`Restored::voted_until`].
+    pub(crate) voted_until: Timestamp,
 }
 
 impl Machines {
@@ -55,6 +58,7 @@ impl Machines {
             handover_hashes,
             roll_call: seat.roll_call(),
             has_accepted_loss: seat.loss.is_some(),
+            voted_until: self.voted_until,
             ..restored
         };
         let link_key = Arc::new(seat.keys.declaring_key());
@@ -90,6 +94,7 @@ pub(crate) struct Core<'a> {
     tracer: Tracer,
     members: Members,
     listener: Listener,
+    standstill: Standstill,
     /// Whether the signer has told of any loss that was accepted.
     has_recalled: bool,
     inquiry: Option<LossInquiry>,
@@ -117,6 +122,7 @@ impl<'a> Core<'a> {
             tracer: Tracer::new(seat.me()),
             members: Members::new(&seat, parts.release()),
             listener: Listener::new(),
+            standstill: Standstill::default(),
             has_recalled,
             inquiry: LossInquiry::if_needed(&seat).filter(|_| !has_recalled),
             seat,
@@ -188,6 +194,9 @@ impl<'a> Core<'a> {
     /// Replaces the machine. The ledger, the store, the links and the waiting clients all stay.
     fn enter_epoch(&mut self, carryover: Carryover) -> Result<(), Stop> {
         let (parts, began) = (self.parts, Instant::now());
+        if self.machine.status().ordering.is_loss_refuted {
+            parts.identity.on_loss_refuted();
+        }
         let restored = parts.executor.lock().enter_epoch(carryover)?;
         let old = std::mem::replace(&mut self.seat, parts.enter_epoch().map_err(Stop::Failed)?);
         // The signer is called anew with new keys. Until it answers, a first vote would be lost (S10).
@@ -399,12 +408,10 @@ impl<'a> Core<'a> {
         let is_shunned = self.listener.is_shunned(now, committee, &self.parts.links);
         let is_exempt = status.readiness.is_caught_up() || !is_member || is_too_old;
         let members = self.members.standings(now, &self.parts.links);
-        self.progress.send_replace(Progress::new(
-            status,
-            is_member,
-            is_shunned && !is_exempt,
-            members,
-        ));
+        let lacks_blocks = self.standstill.has_lasted(now, &status);
+        let mut progress = Progress::new(status, is_member, is_shunned && !is_exempt, members);
+        progress.lacks_blocks = lacks_blocks;
+        self.progress.send_replace(progress);
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }
 }

@@ -286,15 +286,21 @@ fn b8_nothing_that_was_signed_before_a_loss_is_paid_after_it() {
     let mut testnet = Testnet::write(4);
     testnet.start_the_rest();
     pay(&testnet, 1);
-    let transfers = claims(&testnet, status(&testnet, 0).head, 4);
+    let head = status(&testnet, 0).head;
+    let signed_before = claims(&testnet, head, 4);
     (0..4).for_each(|index| testnet.stop(index));
     // The first has forgotten nothing, and so takes such an order.
     (1..4).for_each(|index| accept(&testnet, index).unwrap());
     testnet.start_the_rest();
+    // Their payer has searched before the loss, and signs after it.
+    let transfers = claims(&testnet, head, 4);
     std::thread::scope(|scope| {
         for (index, transfer) in transfers.iter().enumerate() {
-            let testnet = &testnet;
+            let (testnet, early) = (&testnet, &signed_before[index]);
             scope.spawn(move || {
+                wait_until("it has expired", || {
+                    testnet.pay(index, early).unwrap_err() == tidewater_api::Reason::DeadlinePassed
+                });
                 let outcome = || testnet.pay(index, transfer).map(|it| it.entry().outcome);
                 wait_until("it has a receipt", || outcome().is_ok());
                 assert_eq!(outcome().unwrap(), Outcome::rejected(Rejection::StaleBook));

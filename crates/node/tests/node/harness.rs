@@ -196,9 +196,21 @@ impl Testnet {
             currency: Currency::USD,
             amount: 1,
             reference: Reference(rand::random()),
-            deadline: now() + Duration::from_secs(30),
+            deadline: self.now() + Duration::from_secs(30),
             memo: Vec::new(),
         }
+    }
+
+    /// Our time, or the ledger's if a loss block has put that ahead.
+    fn now(&self) -> Timestamp {
+        let has_accepted = self.configs.iter().any(|it| it.data.join("accepted-loss").exists());
+        let running =
+            self.configs.iter().zip(&self.nodes).filter(|it| has_accepted && it.1.is_some());
+        let time_at = |(config, _): (&NodeConfig, _)| {
+            let status = get(config.api.listen, "/v1/status").1.parse::<serde_json::Value>();
+            status.ok()?["executed_timestamp"].as_u64().map(Timestamp)
+        };
+        running.filter_map(time_at).fold(now(), Ord::max)
     }
 
     pub fn transfer(&self) -> Transfer {

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewater_api::Reason;
 use tidewater_client::{Lookup, Validator};
 use tidewater_node::{
     Hooks, Node, NodeConfig, NodeError, SignerConfig, accept_loss, accept_loss_and_drop_incomplete,
     accept_loss_without,
 };
-use tidewater_ordering::Message::Pong;
+use tidewater_ordering::Message::{Pong, PongAfterLoss};
 use tidewater_protocol::{Now, Transfer, Uptime};
 use tidewater_storage::Error::Forked;
 use tidewater_validator::{Action, CatchUpMessage, Input, Machine, Message, Status};
@@ -33,9 +34,20 @@ fn refusal_of(config: &NodeConfig) -> Option<NodeError> {
 }
 
 pub fn pay(testnet: &Testnet, index: usize) -> Transfer {
-    let transfer = testnet.transfer();
-    wait_until("it is paid", || testnet.pay(index, &transfer).is_ok());
+    let mut transfer = testnet.transfer();
+    wait_until("it is paid", || {
+        let outcome = testnet.pay(index, &transfer);
+        // A loss block has come since it was signed.
+        if matches!(outcome, Err(Reason::DeadlinePassed)) {
+            transfer = testnet.transfer();
+        }
+        outcome.is_ok()
+    });
     transfer
+}
+
+pub fn is_pong(message: &Message) -> bool {
+    matches!(message, Message::Ordering(Pong(_) | PongAfterLoss(..)))
 }
 
 pub fn has_receipt(testnet: &Testnet, index: usize, transfer: &Transfer) -> bool {
@@ -633,7 +645,7 @@ fn h12_without_a_loss_a_member_that_starts_before_its_signer_serves_its_clients(
 fn h12_a_backup_from_before_a_drop_shows_nothing_while_its_signer_is_away() {
     let mut testnet = of_version_5();
     testnet.start_the_rest();
-    lose_the_others_during_catch_up(&mut testnet, |it| matches!(it, Message::Ordering(Pong(_))));
+    lose_the_others_during_catch_up(&mut testnet, is_pong);
     let restore = back_up(testnet.configs[0].data.parent().unwrap());
     for config in &testnet.configs {
         accept_loss_and_drop_incomplete(config, testnet.genesis.hash(), &[], true).unwrap();
@@ -813,7 +825,7 @@ fn go_on_without_a_member_that_dies(has_sent: fn(&Message) -> bool) {
 
 #[test]
 fn s11_the_members_can_go_on_without_one_that_dies_before_its_blocks_are_fetched() {
-    go_on_without_a_member_that_dies(|it| matches!(it, Message::Ordering(Pong(_))));
+    go_on_without_a_member_that_dies(is_pong);
 }
 
 #[test]
@@ -900,7 +912,7 @@ fn go_on_from_a_member_that_was_catching_up(has_heard: fn(&Message) -> bool) {
 
 #[test]
 fn s11_the_members_can_give_up_certificates_whose_blocks_nobody_has() {
-    go_on_from_a_member_that_was_catching_up(|it| matches!(it, Message::Ordering(Pong(_))));
+    go_on_from_a_member_that_was_catching_up(is_pong);
 }
 
 #[test]

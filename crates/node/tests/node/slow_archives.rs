@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewater_node::{Hooks, Node, NodeError, accept_loss};
-use tidewater_ordering::Message::Pong;
 use tidewater_validator::Message;
 
 use crate::forgetting::copy_folder;
@@ -97,7 +96,7 @@ fn a3_late_archives_are_taken_up_although_a_member_without_batches_has_let_the_o
     let paid = pay(&testnet, 1, 5);
     static PONGS: AtomicUsize = AtomicUsize::new(0);
     let has_heard = |it: &Message| {
-        PONGS.fetch_add(matches!(it, Message::Ordering(Pong(_))).into(), Relaxed);
+        PONGS.fetch_add(crate::losses::is_pong(it).into(), Relaxed);
         !matches!(it, Message::Dissemination(_))
     };
     let machine = Box::new(move |honest, _: &_, _| Box::new(HearsOnly(honest, has_heard)) as _);

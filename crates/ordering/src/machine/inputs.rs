@@ -151,6 +151,7 @@ impl Ordering {
             | Message::Timeout { ref sync_info, .. }
             | Message::SyncInfo(ref sync_info)
             | Message::Pong(Pong { ref sync_info, .. })
+            | Message::PongAfterLoss(Pong { ref sync_info, .. }, _)
                 if self.blocks.may_be_undone(sync_info, view) =>
             {
                 return;
@@ -201,7 +202,8 @@ impl Ordering {
                     return self.pool.collector.check(view, out);
                 }
             }
-            Message::Pong(pong) => self.on_pong(from, pong),
+            Message::Pong(pong) => self.on_pong(from, pong, None),
+            Message::PongAfterLoss(pong, claim) => self.on_pong(from, pong, Some(claim)),
             Message::Blocks(blocks) => self.blocks.on_blocks(from, &blocks, view),
         }
         self.advance();
@@ -239,13 +241,18 @@ impl Ordering {
             leader_round_trip_us: self.view.leader_round_trip().and_then(microseconds),
             asks_for_closing: self.timeouts.has_anyone_given_up(),
         };
-        self.out.send(Recipients::One(from), Message::Pong(pong));
+        let answer = match self.view.claim_of_lost_time() {
+            Some(claim) => Message::PongAfterLoss(pong, claim),
+            None => Message::Pong(pong),
+        };
+        self.out.send(Recipients::One(from), answer);
     }
 
-    fn on_pong(&mut self, from: ValidatorIndex, pong: Pong) {
+    fn on_pong(&mut self, from: ValidatorIndex, pong: Pong, claim: Option<Timestamp>) {
         if !self.view.peers.on_pong(from, &pong, self.view.now) {
             return;
         }
+        self.view.acceptances.on_pong(from, claim);
         if pong.asks_for_closing && pong.sync_info.round() == self.view.round {
             self.proposer.ask_for_closing();
         }

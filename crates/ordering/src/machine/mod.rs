@@ -19,6 +19,7 @@ use crate::blocks::BlockStore;
 use crate::election::Election;
 use crate::handshake::Handshake;
 use crate::leader_watch::LeaderWatch;
+use crate::loss::Acceptances;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::pool::Pool;
@@ -92,6 +93,7 @@ impl Ordering {
             timing: Timing::new(config, &committee),
             peers: Peers::new(&committee, now),
             suspects: Bans::new(BAN),
+            acceptances: Acceptances::new(restored.acceptance),
             committee,
         };
         let mut votes = VoteCollector::new(&view.committee);
@@ -217,6 +219,7 @@ impl Ordering {
             has_forgotten: self.view.safety.has_forgotten(),
             awaited: self.roll_call.awaited(&self.view).collect(),
             awaits_only_blocks: self.roll_call.have_all_answered(),
+            is_loss_refuted: self.view.is_loss_refuted(),
             failed_rounds: self.failed_rounds,
             waiting_certificates: self.pool.bundles.waiting_count(self.blocks.chain()),
             quorum_round_trip: self.quorum_round_trip(),

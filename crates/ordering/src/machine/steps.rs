@@ -169,7 +169,9 @@ impl Ordering {
     fn vote(&mut self) {
         self.slots.take_backed(&self.votes, &mut self.blocks, &self.view);
         self.slots.check(&self.pool, &self.view, &mut self.out);
-        while self.blocks.follow(self.view.tip().block, &self.view).is_ok() {
+        while self.blocks.follow(self.view.tip().block, &self.view).is_ok()
+            && !self.view.is_loss_block_due(&self.view.tip())
+        {
             match self.slots.next_to_vote_for(self.blocks.chain(), &self.view, &mut self.out) {
                 Ok(Some(block)) => match self.view.safety.vote(&block, self.view.now) {
                     Some(record) => self.on_voted(&block, record),
@@ -185,7 +187,7 @@ impl Ordering {
     }
 
     fn lead(&mut self) {
-        if !self.has_followed() {
+        if !self.has_followed() || self.view.is_loss_block_due(&self.view.tip()) {
             return;
         }
         if self.timeouts.has_anyone_given_up() {

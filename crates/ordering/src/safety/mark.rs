@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    BlockDigest, CommitVote, Digest, Epoch, Epochs, NetworkId, Round, Statement, Vote,
+    BlockDigest, CommitVote, Digest, Epoch, Epochs, NetworkId, Round, Statement, Timestamp, Vote,
 };
 
 use super::{Ground, Past, Rules, Unsafe};
@@ -33,6 +33,11 @@ impl Pledge {
             Self::CommitVote(vote) => vote.message(network, epoch),
             Self::Timeout(timeout) => timeout.message(network, epoch),
         }
+    }
+
+    /// Whether it is a vote for a new block that marks no loss. No open acceptance allows one (S14).
+    pub fn is_ordinary_vote(&self) -> bool {
+        matches!(self, Self::Vote(vote, _, ground) if *ground != Ground::Final && !vote.marks_loss())
     }
 
     fn bind(self, rules: &mut Rules) -> Result<(), Unsafe> {
@@ -121,6 +126,11 @@ impl Mark {
 
     fn is_of_acceptance(&self) -> bool {
         self.reach.round == Self::ACCEPTED && self.rules == Rules::default()
+    }
+
+    /// The timestamp of the block that was last voted for in its epoch, or zero.
+    pub fn voted_until(&self) -> Timestamp {
+        self.rules.last_vote().map(|it| it.timestamp).unwrap_or_default()
     }
 
     /// What is left of it if it may be old. Even then, the epochs before its own have ended.

@@ -14,6 +14,7 @@ mod gaps;
 mod handovers;
 mod invalid_blocks;
 mod leaders;
+mod losses;
 mod lotteries;
 mod network;
 mod normal;

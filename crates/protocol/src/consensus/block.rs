@@ -74,6 +74,17 @@ pub struct BlockHeader {
     pub draw: u64,
 }
 
+impl BlockHeader {
+    /// The bit of a draw that marks a loss block (S14). Its descendants inherit it, and each QC shows
+    /// it. No lottery's number reaches it.
+    pub const LOSS_BIT: u64 = 1 << 63;
+
+    /// Whether this is a loss block, or descends from one in its epoch.
+    pub fn marks_loss(&self) -> bool {
+        self.draw & Self::LOSS_BIT != 0
+    }
+}
+
 dated!(BlockHeader, [round, height, parent], [proposer, successor, draw]);
 
 /// What a block orders, with the proofs that it is stored. They need no other block to be checked.
@@ -378,6 +389,11 @@ impl Vote {
             closes_round: true,
             draw,
         }
+    }
+
+    /// See [`BlockHeader::marks_loss`].
+    pub fn marks_loss(&self) -> bool {
+        self.draw & BlockHeader::LOSS_BIT != 0
     }
 
     /// The round of the block's child, unless that round times out.

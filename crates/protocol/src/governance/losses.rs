@@ -3,8 +3,11 @@
 //! What they signed before the loss still verifies in that epoch, and contradicts what they sign now.
 //! A handover makes all of it void (H3), and stops whoever holds the abandoned blocks (H10).
 //!
-//! A member's declaration is kept as a change of its own entry that changes nothing. So a liar's can
-//! end an epoch no more often than a change of its keys could.
+//! A loss block ends the epoch whatever is pending, in a handover that counts the loss.
+//!
+//! A member whose acceptance the others did not need declares it instead, as all did in earlier
+//! releases. That is kept as a change of its own entry that changes nothing. So a liar's can end an
+//! epoch no more often than a change of its keys could.
 
 use super::entry::Ready;
 use super::key_changes::PendingKeyChange;
@@ -12,6 +15,23 @@ use super::state::Governance;
 use crate::{Digest, LinkKey, Member, PublicKey, Timestamp};
 
 impl Governance {
+    /// Notes that the block which has just begun is a loss block (S14).
+    pub fn begin_loss_block(&mut self) {
+        self.is_in_loss_block = self.configuration.rules().losses_end_epochs;
+    }
+
+    /// Counts the loss, if the last block was a loss block. Members declared themselves ready for the
+    /// pending amendment with disks that they may have lost, so that is dropped.
+    pub(super) fn finish_loss_block(&mut self) -> bool {
+        let is_loss = std::mem::take(&mut self.is_in_loss_block);
+        if is_loss {
+            self.drop_amendment();
+            self.forget_declared_losses();
+            self.configuration.count_loss();
+        }
+        is_loss
+    }
+
     /// What a validator that has accepted a loss in this epoch has yet to declare.
     pub fn loss_declaration_due(&self, link_key: LinkKey) -> Option<Ready> {
         let ready = Ready { subject: self.loss_subject(link_key), is_history_whole: false };
@@ -51,9 +71,13 @@ impl Governance {
     /// A true loss must not use up the interval of G11: members may need new machines just then.
     pub(super) fn forget_certain_loss(&mut self) {
         if self.is_loss_certain() {
-            for owner in Vec::from_iter(self.declared_losses()) {
-                self.key_changes.remove(&owner);
-            }
+            self.forget_declared_losses();
+        }
+    }
+
+    fn forget_declared_losses(&mut self) {
+        for owner in Vec::from_iter(self.declared_losses()) {
+            self.key_changes.remove(&owner);
         }
     }
 

@@ -44,6 +44,10 @@ pub struct Governance {
     #[borsh(skip)]
     #[serde(skip)]
     pub(super) voids_early_declarations: bool,
+    /// Whether a loss block is being executed. It is never set between two blocks.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub(super) is_in_loss_block: bool,
     /// It is there if the configuration codes history, and otherwise takes no bytes.
     #[borsh(serialize_with = "write_if_any")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -81,6 +85,7 @@ impl BorshDeserialize for Governance {
             coding: None,
             called_at: None,
             voids_early_declarations: false,
+            is_in_loss_block: false,
         };
         let coding = rest.configuration.codes_history().then(|| read(reader)).transpose()?;
         let called_at = rest.has_call().then(|| read(reader)).transpose()?;
@@ -126,6 +131,7 @@ impl Governance {
             amendment: None,
             called_at: None,
             voids_early_declarations: false,
+            is_in_loss_block: false,
             key_changes: BTreeMap::new(),
             key_change_counts: BTreeMap::new(),
             keys_changed_at: None,
@@ -361,7 +367,8 @@ impl Governance {
 
     /// Whether a block dated `now` that leaves this state is the last of its epoch (G10, G11, G15).
     pub fn is_handover_due(&self, now: Timestamp) -> bool {
-        self.is_amendment_ready()
+        self.is_in_loss_block
+            || self.is_amendment_ready()
             || self.are_key_changes_due(now)
             || (self.is_loss_certain() && now >= self.lasts_until)
     }
@@ -376,11 +383,12 @@ impl Governance {
     /// takes effect, if one does, since some of them are the ledger's to make.
     pub fn hand_over(&mut self, last: BlockResults) -> Vec<Change> {
         self.forget_certain_loss();
+        let is_loss = self.finish_loss_block();
         let (is_amended, mut changes) = (self.is_amendment_ready(), Vec::new());
         // G10 has counted on the machines that declared themselves ready, so none of them may move.
         let possible =
             self.possible_key_changes(|it| self.is_ready_at(it, last.timestamp)).into_iter();
-        let taken = possible.filter(|it| it.is_in_place || !is_amended);
+        let taken = possible.filter(|it| !is_loss && (it.is_in_place || !is_amended));
         let owners: Vec<_> = taken.map(|it| it.member.governance_key).collect();
         if is_amended {
             let pending = self.amendment.take().expect("it is ready");

@@ -162,6 +162,13 @@ impl Epochs {
         self.hashes.contains(&hash)
     }
 
+    /// The epoch that the handover with this [hash](Self::hashes) begins. That of genesis names epoch 0.
+    pub fn epoch_of(&self, hash: Digest) -> Option<Epoch> {
+        let place = self.hashes.iter().position(|&it| it == hash);
+        let begun = place.map(|place| self.handovers[place].statement.epoch);
+        begun.or((hash == self.first.genesis_hash()).then_some(Epoch(0)))
+    }
+
     /// The committee of any known epoch. For a past one this takes milliseconds, so keep it.
     pub fn committee(&self, epoch: Epoch) -> Option<Arc<Committee>> {
         if let Some(kept) = [&self.newest, &self.first].into_iter().find(|it| it.epoch() == epoch) {

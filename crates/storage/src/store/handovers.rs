@@ -49,6 +49,23 @@ impl Store {
         Ok(())
     }
 
+    /// Removes the handovers that begin later epochs than `kept`, and all that is stored under those.
+    /// Nothing else may use the store meanwhile, and it can be repeated if it is cut short.
+    pub fn drop_epochs_after(&self, kept: Epoch) -> Result<(), Error> {
+        let is_of_epoch = |kind| matches!(kind, Kind::Block | Kind::CommitProof);
+        self.log.retain(|key| !is_of_epoch(key.kind) || key.epoch() <= kept)?;
+        let (mut votes, history) = self.open_voting_log()?;
+        if history.entries.iter().any(|it| it.epoch > kept) {
+            votes.replace(history.entries.into_iter().filter(|it| it.epoch <= kept).collect())?;
+        }
+        while self.epoch() > kept {
+            self.log.volume().remove(&file_name(self.epoch()))?;
+            self.log.volume().sync_names()?;
+            self.handovers.write().pop();
+        }
+        Ok(())
+    }
+
     /// Saves again each handover that is left only in memory. Otherwise only a start reads them (W15).
     pub fn mend_handovers(&self) -> Result<(), Error> {
         let _mending = self.mending.lock();

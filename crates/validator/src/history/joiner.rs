@@ -55,6 +55,8 @@ pub(crate) struct Joiner {
     pub least_lag: Option<(Duration, Uptime)>,
     /// Below this height there is no way but to join, even if only one peer has history.
     pub early_end: Height,
+    /// Whether it awaits a loss block. The one member that holds the most may lack older history (S11).
+    pub is_after_loss: bool,
     /// The checkpoint that a quorum's seal names. That is as good as the word of f+1 peers.
     pub sealed: Option<Digest>,
 }
@@ -85,6 +87,7 @@ impl Joiner {
             supplied_at: None,
             least_lag: None,
             early_end: Height(0),
+            is_after_loss: false,
             sealed: None,
         }
     }
@@ -141,7 +144,7 @@ impl Joiner {
         let stands_still = self.polled_at == self.executed.height && lag >= STALL;
         if !self.is_caught_up && self.least_lag.is_none() && (is_far_behind || stands_still) {
             self.polled.extend(peers.resolve(self.me, self.committee.size()));
-            if self.must_join() && self.sealed.is_none() {
+            if self.may_join_one_peer() && self.sealed.is_none() {
                 let any_cut = CutNumber(0)..=CutNumber(0);
                 actions.push(Action::send(peers.clone(), SealMessage::Request(any_cut)));
             }
@@ -158,8 +161,9 @@ impl Joiner {
         self.supplied_at.is_some_and(|at| now < at + PATIENCE)
     }
 
-    fn must_join(&self) -> bool {
-        self.executed.height < self.early_end
+    /// Whether there may be no other way on than one peer's checkpoint.
+    fn may_join_one_peer(&self) -> bool {
+        self.is_after_loss || self.executed.height < self.early_end
     }
 
     pub fn on_reply(
@@ -215,7 +219,7 @@ impl Joiner {
         }
         vouchers.into_iter().filter_map(|(offer, peers)| {
             let is_ahead = offer.height > self.executed.height;
-            let is_sealed = self.must_join() && self.sealed == Some(offer.manifest);
+            let is_sealed = self.may_join_one_peer() && self.sealed == Some(offer.manifest);
             (is_ahead && (is_sealed || peers.len() >= self.committee.one_honest())).then_some(offer)
         })
     }

@@ -173,6 +173,17 @@ fn f_vouchers_are_not_enough_however_often_they_say_it() {
 }
 
 #[test]
+fn s11_after_a_loss_one_voucher_is_enough_if_a_seal_names_its_checkpoint() {
+    let network = TestNetwork::new(4);
+    let mut script = Script::new(&network, [honest(&network), silent(), silent()]);
+    script.joiner.is_after_loss = true;
+    script = script.run_for(30);
+    assert_eq!(script.written, []);
+    script.joiner.sealed = Some(description(&network).manifest.offer().manifest);
+    script.run_for(30).assert_joined(&network);
+}
+
+#[test]
 fn a_validator_that_is_not_far_behind_executes_its_way_there() {
     let network = TestNetwork::new(4);
     let mut script = Script::new(&network, [(); 3].map(|()| honest(&network)));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_dissemination::{self as dissemination, Dissemination};
 use tidewater_ordering::{self as ordering, Ordering};
-use tidewater_protocol::{Committee, Epoch, LinkSigner, Now, Uptime, ValidatorIndex, codec};
+use tidewater_protocol::{Committee, LinkSigner, Now, Uptime, ValidatorIndex, codec};
 
 use super::Validator;
 use crate::chain::{Chain, EarlyCommits};
@@ -38,7 +38,7 @@ impl Validator {
             &mut from_dissemination,
         );
         let ordering = committee.contains(me).then(|| {
-            let restored = for_ordering(&restored, committee.epoch());
+            let restored = for_ordering(&restored, &committee);
             Ordering::new(committee.clone(), me, link_key, config.ordering, restored, now)
         });
         let last_blocks = &restored.last_blocks;
@@ -102,6 +102,8 @@ impl Validator {
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
         self.joiner.early_end = restored.early_end;
+        self.joiner.is_after_loss =
+            restored.has_accepted_loss && self.committee.configuration().rules().losses_end_epochs;
         self.joiner.least_lag = restored.carryover.least_lag;
         if restored.has_just_joined {
             self.joiner.on_joined(self.now);
@@ -148,7 +150,7 @@ fn for_dissemination(restored: &Restored) -> dissemination::Restored {
     }
 }
 
-fn for_ordering(restored: &Restored, epoch: Epoch) -> ordering::Restored {
+fn for_ordering(restored: &Restored, committee: &Committee) -> ordering::Restored {
     let decode = |body: &Vec<u8>| {
         codec::decode(body).expect("a voting record with a good checksum is one that we wrote")
     };
@@ -157,13 +159,15 @@ fn for_ordering(restored: &Restored, epoch: Epoch) -> ordering::Restored {
     // A start that could not read the newest records has counted on from an older one.
     let restart = records.windows(2).rposition(|pair| pair[1].sequence <= pair[0].sequence);
     records.drain(..restart.map_or(0, |before| before + 1));
+    let has_loss_blocks = committee.configuration().rules().losses_end_epochs;
     ordering::Restored {
         records,
         blocks: restored.commits.iter().flat_map(|commit| &commit.blocks).cloned().collect(),
         proof: restored.commits.last().map(|commit| commit.proof.clone()),
-        past: restored.signer.past_in(epoch),
+        past: restored.signer.past_in(committee.epoch()),
         deposed_at: restored.carryover.deposed_at.clone(),
         incumbent: restored.carryover.incumbent,
         roll_call: restored.roll_call.clone(),
+        acceptance: (restored.has_accepted_loss && has_loss_blocks).then_some(restored.voted_until),
     }
 }

@@ -48,6 +48,8 @@ pub struct Node {
     pub disk: Disk,
     /// What its mark says at its next start. The default hides any loss of its disk from it.
     pub past: Past,
+    /// If it has accepted a loss, how far its signer had voted. This too counts from its next start.
+    pub acceptance: Option<Timestamp>,
     pub evidence: Vec<Verified<DoubleVote>>,
     /// Whom it has reported for a false signature.
     pub liars: Vec<u16>,
@@ -190,7 +192,9 @@ impl Network {
         let blocks = commits.iter().flat_map(|commit| commit.blocks.clone()).collect();
         let proof = commits.last().map(|it| it.proof.clone());
         let (past, incumbent) = (self.node(index).past, self.incumbent);
-        let restored = Restored { records, blocks, proof, past, incumbent, ..Restored::default() };
+        let acceptance = self.node(index).acceptance;
+        let restored =
+            Restored { records, blocks, proof, past, incumbent, acceptance, ..Restored::default() };
         let (committee, me) = (self.keys.committee.clone(), ValidatorIndex(index));
         let now = self.now - self.node(index).clock_lag;
         let machine = Ordering::new(
