@@ -97,7 +97,17 @@ impl Archiving {
         }
         let undone = identity.undone(None);
         let spoiled = take_up_all(store, history.table(), archive, founders.clone(), undone)?;
-        if spoiled.is_empty() { Ok(archiving) } else { Err(NodeError::SpoiledArchive(spoiled)) }
+        if !spoiled.is_empty() {
+            return Err(NodeError::SpoiledArchive(spoiled));
+        }
+        // Any start uses the archive, so only a block shows that this is no second history from genesis.
+        let has_history = history.table().count() > 0
+            || store.first_block_from(Height(1)).is_some()
+            || !store.votes()?.is_empty();
+        if config.needs_marker && !has_history {
+            return Err(NodeError::NoHistory);
+        }
+        Ok(archiving)
     }
 
     fn as_it_is(

@@ -105,6 +105,13 @@ pub enum NodeError {
         archive.location. If its archive is lost, start it first, and let it catch up from its peers"
     )]
     UnusedArchive(String),
+    /// [`accept_loss`](crate::accept_loss) could begin a second history under the same network id.
+    #[error(
+        "neither the data folder nor the archive has any block. Check archive.location, or start the \
+        validator, and let it fetch some from its peers. If no member has any, found a new network: \
+        old receipts would verify against a new history of this one"
+    )]
+    NoHistory,
     /// [`accept_loss`](crate::accept_loss) would give up what these objects hold.
     #[error(
         "the archive may hold more history in {}, which cannot be taken up. Run this again, since the \
@@ -115,8 +122,9 @@ pub enum NodeError {
     SpoiledArchive(Vec<String>),
     /// [`accept_loss_and_drop_incomplete`](crate::accept_loss_and_drop_incomplete) would have to undo a cut.
     #[error(
-        "the data folder has a cut at block {0}, inside a commit that is not complete. Move the data \
-         folder aside, and run this again, so that it goes by the archive"
+        "nothing was dropped, since the data folder has a cut at block {0}, which cannot be undone. Keep \
+         the folder. Once each member has run this command, start them all, so that they prove that \
+         block anew. When each has executed it, stop them, and take these steps again"
     )]
     CutWithoutCommit(Height),
     /// [`accept_loss_and_drop_incomplete`](crate::accept_loss_and_drop_incomplete) would undo these blocks too.

@@ -324,7 +324,11 @@ def test_an_outbox_that_runs_through_a_loss_does_not_count_the_undone_receipts(s
         os.kill(localnet.processes[0], signal.SIGKILL)
     accept_loss(localnet)
     with start() as localnet:
-        paid = localnet.client().submit(order("NEW").signed_by(bob))
+        # Only a client that has asked since the loss knows the ledger's time.
+        deadline_us = localnet.client().order(bob, bob.address, "USD", 5).deadline_us
+        paid = localnet.client().submit(
+            replace(order("NEW"), deadline_us=deadline_us).signed_by(bob)
+        )
         while localnet.client().balance(bob.address, "USD").height < undone.height:
             time.sleep(0.1)
         assert outbox.submit(order("NEW"), lambda it: it.signed_by(bob)) == paid

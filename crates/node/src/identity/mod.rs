@@ -148,11 +148,17 @@ impl Identity {
     /// Goes by the loss that was `recalled`, unless the folder may hold what that has undone.
     pub(crate) fn go_by(
         &mut self,
-        recalled: Recalled,
+        mut recalled: Recalled,
         config: &NodeConfig,
         store: &Store,
         archive: &dyn Objects,
     ) -> Result<(), NodeError> {
+        // The signer has been started from an image.
+        if let Some((signers, own)) = recalled.loss.as_ref().zip(self.loss.as_ref())
+            && signers.is_older_than(own, &self.seat_of(store).epochs)
+        {
+            (recalled.loss, recalled.voted_until) = (None, None);
+        }
         if let Some(loss) = recalled.loss.filter(|it| self.loss.as_ref() != Some(it)) {
             self.check_folder(&loss, config, store, archive)?;
             loss.write(&config.data)?;

@@ -285,6 +285,12 @@ impl AcceptedLoss {
         Some((earlier.last().map_or(epochs.first().configuration(), |it| &it.configuration), later))
     }
 
+    /// Whether `other` was accepted in a later epoch of this chain.
+    pub(crate) fn is_older_than(&self, other: &Self, epochs: &Epochs) -> bool {
+        let [own, other] = [self, other].map(|it| epochs.epoch_of(it.handover));
+        own.is_some() && own < other
+    }
+
     /// Whether a loss block has ended it. A backup can bring the loss block of an earlier acceptance
     /// back, which must not count. A wrong clock costs one more loss block at most.
     fn is_counted_in(&self, epochs: &Epochs) -> bool {

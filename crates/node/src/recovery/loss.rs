@@ -128,7 +128,9 @@ fn reset_mark(
         let archiving = Archiving::exhausted(&config.archive, &identity, &store)?;
         match drop_incomplete(&store, archiving.history.table(), seat.committee.root(), even_held) {
             // It needs its mark to run with the others again.
-            Err(refusal @ NodeError::WouldUndoHeld(_)) => outcome = Err(refusal),
+            Err(refusal @ (NodeError::WouldUndoHeld(_) | NodeError::CutWithoutCommit(_))) => {
+                outcome = Err(refusal)
+            }
             last => archiving.end_at(last?)?,
         }
     }

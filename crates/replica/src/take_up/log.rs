@@ -202,6 +202,11 @@ impl Folder<'_> {
             *tip = self.start();
         }
         let (root, first) = (self.epochs.newest().root(), tip.0);
+        if let Some((block, proof)) = blocks.last().zip(proof.as_ref())
+            && block.height() < first
+        {
+            self.take_earlier_proof(block, proof)?;
+        }
         for block in blocks {
             let own = (block.height(), block.digest());
             // The one or the other is of a log that `accept-loss` has undone.
@@ -242,6 +247,23 @@ impl Folder<'_> {
             self.store.put_commit(&commit)?;
         }
         Ok(true)
+    }
+
+    /// A chunk brings its blocks without proofs, and a drop keeps only what is proven (S12).
+    fn take_earlier_proof(
+        &self,
+        block: &Arc<Block>,
+        proof: &CommitCertificate,
+    ) -> Result<(), Error> {
+        let height = block.height();
+        let is_wanted = !self.is_trial
+            && height > self.last_cut().0.max(self.store.root_height())
+            && self.store.sound_block(height).is_some_and(|held| held == *block)
+            && !matches!(self.store.commit_proof(height), Ok(Some(_)));
+        let commit =
+            is_wanted.then(|| Commit { blocks: vec![block.clone()], proof: proof.clone() });
+        let verified = commit.and_then(|it| it.verify(self.epochs.newest()).ok());
+        verified.map_or(Ok(()), |it| self.store.put_commit(&it))
     }
 
     fn take_named(&mut self, batch: Batch, batches: &mut Batches) -> Result<(), Error> {

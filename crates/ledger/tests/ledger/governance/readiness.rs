@@ -88,7 +88,7 @@ fn only_a_validator_that_supports_the_version_has_a_declaration_to_make() {
     let mut it = Council::of(4);
     it.amend(&RAISE).unwrap();
     let due = |version| it.state().declarations_due(it.member(0, 0).link_key, true, version).len();
-    assert_eq!([due(7), due(8)], [0, 1]);
+    assert_eq!([due(8), due(9)], [0, 1]);
 }
 
 #[test]

@@ -322,3 +322,40 @@ fn a5_a_backup_from_before_a_change_of_keys_can_be_recovered_from() {
         outcome.map_err(|error| error.to_string()).unwrap();
     });
 }
+
+#[test]
+fn a3_a_network_that_has_lost_everything_does_not_start_again_after_a_start() {
+    let mut testnet = Testnet::running(1);
+    pay(&testnet, 0);
+    testnet.stop(0);
+    testnet.wipe(0);
+    let archive = PathBuf::from(&testnet.configs[0].archive.location);
+    fs::create_dir(&archive)
+        .and_then(|()| fs::write(archive.join("tidewater-archive"), ""))
+        .unwrap();
+    testnet.configs[0].archive.needs_marker = true;
+    testnet.start(0, Hooks::default());
+    testnet.wait_for_readiness(0, crate::forgetting::BEHIND_MARK);
+    _ = testnet.nodes[0].take().unwrap().run_until(async {});
+    let outcome = accept_loss(&testnet.configs[0], testnet.genesis.hash());
+    assert!(matches!(outcome, Err(NodeError::NoHistory)), "{outcome:?}");
+}
+
+#[test]
+fn h12_a_signers_record_of_an_earlier_loss_refuses_no_current_folder() {
+    let mut testnet = Testnet::running(1);
+    let record = testnet.mark_path(0).with_file_name("signer.left-out");
+    let (mut newest, mut images) = (testnet.genesis.hash(), Vec::new());
+    for epoch in 1..=2 {
+        testnet.stop(0);
+        accept_loss(&testnet.configs[0], newest).unwrap();
+        images.push(fs::read(&record).unwrap());
+        testnet.start_the_rest();
+        newest = testnet.wait_for_handover(0, epoch);
+        pay(&testnet, 0);
+    }
+    testnet.stop(0);
+    fs::write(record, &images[0]).unwrap();
+    testnet.start_the_rest();
+    pay(&testnet, 0);
+}
