@@ -48,7 +48,7 @@ impl Bank {
         let ids = Arc::<Mutex<HashSet<_>>>::default();
         let take = async move |head: HeaderMap, Json(question): Json<Value>| {
             // A receiver may handle no id twice.
-            if !ids.lock().unwrap().insert(head["webhook-id"].clone()) {
+            if head.get("webhook-id").is_some_and(|it| !ids.lock().unwrap().insert(it.clone())) {
                 return StatusCode::CONFLICT.into_response();
             }
             questions.lock().unwrap().push(question.clone());
