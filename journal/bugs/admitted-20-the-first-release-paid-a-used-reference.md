@@ -10,6 +10,6 @@
 
 A key that another folder pays later has no fence here, and the old program can still pay from an empty folder. Only a new signing key stops that.
 
-**Test.** `a_network_that_the_first_release_can_read_gets_a_fence_for_each_key` and `any_other_network_gets_no_fence`.
+**Test.** `a_network_that_the_first_release_can_read_gets_a_fence_for_each_key` and `any_other_network_gets_no_fence`. For Python and Java, `test_each_key_is_fenced_against_the_first_release`.
 
 **Cost.** On such a network, one name in the folder for each key, and a shared sync before each signature.

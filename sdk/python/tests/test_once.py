@@ -28,7 +28,7 @@ from tidewater import (
 )
 
 CASES = json.loads((ROOT / "sdk/once.json").read_text())
-SCENARIOS = CASES["scenarios"] + CASES.get("more_scenarios", [])
+SCENARIOS = CASES["scenarios"]
 DAMAGE = {
     "empty": lambda data: b"",
     "truncate": lambda data: data[:-1],

@@ -81,6 +81,17 @@ impl Answer {
         Self { id, status, receipt: None, transfer: None, share: None, refusal: None }
     }
 
+    /// The same for a receipt file, with its transfer. The ledger applies a note, but that has used up its
+    /// reference without paying. So its status there is `rejected`, and nobody takes it for a payment.
+    pub fn for_payer(mut self, transfer: &tidewater_protocol::Transfer) -> Self {
+        if matches!(self.status, Status::Applied)
+            && transfer.action() == Ok(tidewater_protocol::Action::Note)
+        {
+            self.status = Status::Rejected;
+        }
+        Self { transfer: Some(transfer.into()), ..self }
+    }
+
     /// The answer to a look-up of `id`.
     pub fn of_lookup(id: TransferId, lookup: rpc::Lookup) -> Self {
         match lookup {

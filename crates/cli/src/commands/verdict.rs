@@ -41,7 +41,9 @@ impl Verdict {
                 (json::Answer::bare(Some(id), Status::Expired), Some(proof.into_inner()))
             }
         };
-        answer.transfer = transfer.map(Into::into);
+        if let Some(transfer) = transfer {
+            answer = answer.for_payer(transfer);
+        }
         Self { answer, expired, full_id }
     }
 
@@ -59,8 +61,13 @@ impl Verdict {
     /// fails if the file claimed anything else.
     pub fn verify(mut self, expected: Option<FullId>, epochs: &Epochs) -> anyhow::Result<Self> {
         let named: Option<FullId> = self.full_id.take().map(|it| it.parse()).transpose()?;
-        let claimed = serde_json::to_value(&self)?;
         let transfer = self.answer.transfer.as_ref().map(parse_transfer).transpose()?;
+        // A validator's answer and the files of earlier releases call a note applied.
+        if let Some(transfer) = &transfer {
+            let shown = self.answer.transfer.take();
+            self.answer = json::Answer { transfer: shown, ..self.answer.for_payer(transfer) };
+        }
+        let claimed = serde_json::to_value(&self)?;
         let names =
             [expected, transfer.as_ref().map(Into::into), self.answer.id.map(Into::into), named];
         let Some(&FullId { id, .. }) = names.iter().flatten().next() else {
@@ -209,6 +216,13 @@ impl Verdict {
         match (&self.answer.receipt, &self.answer.refusal) {
             (Some(receipt), _) if self.ending() == Ending::Refused => {
                 format!("refused: {}", try_again(receipt.entry().outcome))
+            }
+            (Some(receipt), _)
+                if self.ending() == Ending::Rejected
+                    && receipt.entry().outcome == Outcome::Applied =>
+            {
+                "not paid: a note has used up this reference, as after a cancellation or a refusal"
+                    .into()
             }
             (Some(receipt), _) => output::outcome(receipt.entry().outcome),
             (_, Some(refusal)) => format!("refused: {}", refusal.message),

@@ -100,9 +100,9 @@ fn the_outboxes_of_a2ceeff6_answer_as_before() {
     for sdk in ["rust", "python", "java"] {
         let own = Vec::from_iter(answers.iter().filter(|it| it.outbox == sdk));
         assert!(own.len() >= 7 && own.iter().any(|it| it.outcome.is_null()));
-        own.iter().for_each(|it| it.repeat(&folder, &format!("{sdk} --horizon 1s")));
+        own.iter().for_each(|it| it.repeat(&folder, &format!("{sdk} --horizon 1s --currency USD")));
     }
-    answers.iter().for_each(|it| it.repeat(&folder, "lost"));
+    answers.iter().for_each(|it| it.repeat(&folder, "lost --currency USD"));
     for (name, amount) in old["balances"].as_object().unwrap() {
         let amount = amount.as_str().unwrap().parse().unwrap();
         folder.assert_balance(&format!("localnet/wallets/{name}.key"), amount);

@@ -8,6 +8,7 @@ use tidewater_protocol::{
     Action, BookClaim, Currency, Leg, Order, Outcome, Reference, Signatory, Transfer,
 };
 
+use crate::connector::Connector;
 use crate::feed::network_that_can_go_back;
 use crate::handovers::{amend, founders};
 use crate::harness::{ALICE, BOB, Folder};
@@ -88,6 +89,33 @@ fn no_command_calls_a_rejection_final_that_has_left_its_key_free() {
     );
     assert!(folder.run("receipt verify tried").output.contains("use the same reference again"));
     folder.run(&settle).json(0);
+}
+
+#[test]
+fn the_receipt_of_a_note_does_not_say_applied() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let told =
+        folder.run(&format!("--json cancel --from {ALICE} --reference R --receipt saved")).json(0);
+    let connector = Connector::start(&folder, &format!("--key {ALICE}"));
+    let fetched = connector.call(&format!("receipts/{}", id_in(&told)), None).1;
+    assert_eq!([&told["status"], &fetched["status"]], ["rejected"; 2]);
+    folder.write("fetched", fetched.to_string());
+    folder.write("earlier", folder.read("saved").replacen("\"rejected\"", "\"applied\"", 1));
+    for command in [
+        "verify saved",
+        "verify fetched",
+        "verify earlier",
+        "renew earlier",
+        &format!("get {}", id_in(&told)),
+    ] {
+        let finished = folder.run(&format!("receipt {command}"));
+        assert!(
+            finished.code == 3 && finished.output.contains("not paid"),
+            "{command}: {}",
+            finished.output
+        );
+    }
 }
 
 #[test]

@@ -110,7 +110,10 @@ pub(super) fn choose(question: &Question, uses: &[Use], exact_lives: bool) -> Op
         () if it.took_effect(question) && makes_up(it) => 3,
         () => 4 + u8::from(it.settled.is_some_and(|it| Outbox::is_veto(it.0))),
     };
-    let (index, chosen) = uses.iter().enumerate().min_by_key(|it| rank(it.1))?;
+    let (index, chosen) = match uses {
+        [only] => (0, only),
+        _ => uses.iter().enumerate().min_by_key(|it| rank(it.1))?,
+    };
 
     // O2.
     let effect = chosen.settled.filter(|_| chosen.took_effect(question));

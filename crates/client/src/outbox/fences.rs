@@ -77,7 +77,7 @@ fn write_all(
             break;
         }
     }
-    last.map_or(Ok(()), |it| sync_name(&it))
+    last.map_or(Ok(()), |it| File::open(std::path::absolute(it)?.with_file_name(""))?.sync_all())
 }
 
 /// A file can have only so many links, so there is a new model now and then.
@@ -93,6 +93,7 @@ fn write(path: &Path, model: &mut Option<PathBuf>) -> io::Result<()> {
     scratch.write_all(FENCE)?;
     scratch.as_file().sync_all()?;
     scratch.persist_noclobber(path)?;
+    sync_name(path)?;
     *model = Some(path.into());
     Ok(())
 }

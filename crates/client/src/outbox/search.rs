@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{Action, Head, Receipt, Transfer, TransferId, Verified};
 
@@ -48,11 +47,12 @@ impl Outbox {
         patience: Duration,
     ) -> Result<Found, OutboxError> {
         let began = Instant::now();
+        let is_note = query.question.order.is_some_and(|it| it.action == Action::Note);
         loop {
             match gather(&self.client, &query).await {
                 Ok((candidates, heads)) => match self.choose(&query.question, candidates) {
                     None => return Ok(Found::Free(heads)),
-                    Some(answer) if answer.is_applied() || query.is_strict => {
+                    Some(answer) if query.is_strict || (answer.is_applied() && !is_note) => {
                         return Ok(Found::Used(Box::pin(answer.keep(&query.question)).await?));
                     }
                     Some(_) => {}
@@ -108,13 +108,9 @@ async fn gather(
     let reading = async {
         entries.sort_by_key(|(entry, wallet)| (entry.position(), wallet.id));
         entries.dedup_by_key(|(entry, wallet)| (*entry, wallet.id));
-        let mut same = Vec::new();
-        for some in entries.chunk_by(|one, other| one.0 == other.0) {
-            same.push(some[0].1.record(some[0].0, query.at_hand));
-        }
         let (mut in_books, mut candidates) = (Vec::new(), Vec::new());
-        let records = try_join_all(same).await?;
-        for (some, mut used) in entries.chunk_by(|one, other| one.0 == other.0).zip(records) {
+        for some in entries.chunk_by(|one, other| one.0 == other.0) {
+            let mut used = some[0].1.record(some[0].0, query.at_hand).await?;
             let carried = used.carried();
             if let Some(id) = carried {
                 used = read(client, id, &in_books).await?;
@@ -136,8 +132,8 @@ async fn gather(
                 is_carried,
             }));
         }
-        candidates.append(&mut in_books);
-        Ok::<_, OutboxError>(candidates)
+        in_books.splice(..0, candidates);
+        Ok::<_, OutboxError>(in_books)
     };
     Ok((Box::pin(reading).await?, heads))
 }

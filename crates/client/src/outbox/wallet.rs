@@ -96,7 +96,11 @@ impl Wallet {
         has_trace(&self.carried_mark)
     }
 
+    /// A folder with fences is taken to have some, since it can be slow to list.
     pub async fn has_earlier_files(&self) -> Result<bool, OutboxError> {
+        if self.fences.is_some() {
+            return Ok(true);
+        }
         let look = || {
             let (files, mark) = (self.files.clone(), self.carried_mark.clone());
             Box::pin(blocking(move || Ok(mark.exists() || !files.references()?.is_empty())))

@@ -271,9 +271,6 @@ async fn get_receipt(
         |_: NotInLog| Problem::new(StatusCode::NOT_FOUND, "this transfer is not in the log");
     let (transfer, receipt) = payer.client.find_transfer(id?.0).await?.map_err(absent)?;
     let chain = SavedHandovers::for_receipt(&payer.client.network().epochs(), &receipt);
-    let answer = Answer::Settled(receipt.into_inner()).into();
-    Ok(Json(ReceiptFile {
-        answer: json::Answer { transfer: Some((&transfer).into()), ..answer },
-        chain,
-    }))
+    let answer = json::Answer::from(Answer::Settled(receipt.into_inner())).for_payer(&transfer);
+    Ok(Json(ReceiptFile { answer, chain }))
 }

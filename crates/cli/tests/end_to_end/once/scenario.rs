@@ -19,15 +19,11 @@ impl Scenario {
         #[derive(Deserialize)]
         struct File {
             scenarios: Vec<Scenario>,
-            #[serde(default)]
-            more_scenarios: Vec<Scenario>,
         }
-        static ALL: LazyLock<Vec<Scenario>> = LazyLock::new(|| {
-            let file: File =
-                serde_json::from_str(include_str!("../../../../../sdk/once.json")).unwrap();
-            file.scenarios.into_iter().chain(file.more_scenarios).collect()
+        static FILE: LazyLock<File> = LazyLock::new(|| {
+            serde_json::from_str(include_str!("../../../../../sdk/once.json")).unwrap()
         });
-        &ALL
+        &FILE.scenarios
     }
 }
 

@@ -63,7 +63,7 @@ public abstract class Scenario {
     Client client = network.client();
     var tests = new ArrayList<DynamicTest>();
     JsonNode cases = Json.MAPPER.readTree(Localnet.ROOT.resolve("sdk/once.json").toFile());
-    var scenarios = Stream.concat(items(cases.get("scenarios")), items(cases.path("more_scenarios")));
+    var scenarios = items(cases.get("scenarios"));
     for (JsonNode each : scenarios.sorted(Comparator.comparing(it -> !texts(it.get("needs")).contains("age"))).toList()) {
       if (abilities.containsAll(texts(each.get("needs")))) {
         Scenario scenario = program.get();
