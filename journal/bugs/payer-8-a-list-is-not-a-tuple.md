@@ -10,4 +10,4 @@
 
 **Test.** `test_an_order_with_a_list_for_a_tuple_is_a_repeat`.
 
-**Cost.** None that we could measure: equal objects are not encoded.
+**Cost.** Python encodes both actions only if they are not equal as objects. [The rates](../one-answer-in-python-and-java.md#what-it-cost) are recorded.

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -29,8 +28,6 @@ final class Payment {
   private static final long RETRY_MS = 250;
   /** A repeat under the same cut-off must not be the very transfer that has just been refused. */
   private static final long MOST_JITTER_NANOS = Duration.ofMillis(100).toNanos();
-  /** After "busy" the caller should slow down at once. The others hold for that transfer for ever. */
-  private static final Set<String> NOT_WAITED_OUT = Set.of("busy", "memo_too_long", "zero_amount", "weak_key", "too_many_legs");
 
   private final Client client;
   private final Order order;
@@ -322,7 +319,8 @@ final class Payment {
     } catch (ExecutionException error) {
       throw new AssertionError("a transfer ends with a receipt, or with a NoReceiptException", error);
     }
-    if (!(result.failure instanceof NoReceiptException.Refused refused) || NOT_WAITED_OUT.contains(refused.reason())) {
+    // After "busy" the caller should slow down at once.
+    if (!(result.failure instanceof NoReceiptException.Refused refused) || refused.reason().equals("busy") || Faults.PERMANENT.contains(refused.reason())) {
       return result;
     }
     // A validator that has not refused it may hold it until the fault has healed.

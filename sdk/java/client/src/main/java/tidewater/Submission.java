@@ -240,7 +240,7 @@ final class Submission {
       }
     } else {
       var objection = new Objection(item, Json.text(refusal.path("reason")));
-      if (agree(objection, call)) {
+      if (Faults.mayBeTrue(objection.reason, item.transfer.order()) && agree(objection, call)) {
         item.ending.completeExceptionally(new NoReceiptException.Refused(id, objection.reason));
       }
     }
