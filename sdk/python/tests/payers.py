@@ -65,7 +65,7 @@ class Payer:
         if "hold" in given:
             return self._run(BINARY, "settle", given["hold"], "--key", key, *terms)
         if "provider" not in given:
-            payment = ["--from", key, "--to", given["to"], "--amount", amount]
+            payment = ["--from", key, "--to", given["to"], "--amount", amount, "--currency", "USD"]
             return self._run(BINARY, "send", *payment, *terms)
         own, via = (self.localnet.run("wallet", "show", it).strip() for it in (key, PROVIDER))
         terms += ["--leg", own, via, amount, "USD", "--leg", via, given["to"], amount, "MXN"]

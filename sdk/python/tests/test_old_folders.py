@@ -55,6 +55,7 @@ def pay_file(payer, name, amount="1500000.00"):
         f"to,amount,reference\n{payer.to},{amount},{name}\n"
     )
     words = f"pay-file pay.csv --from {payer.key} --outbox {payer.sdk} --results out.csv"
+    words += " --currency USD"
     totals = ["--count 1 --total " + amount, "--count 0 --total 0"]
     runs = (f"{words} --run {name} {it}".split() for it in totals)
     return [subprocess.run([BINARY, *it], cwd=payer.localnet.folder).returncode for it in runs]

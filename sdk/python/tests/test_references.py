@@ -306,7 +306,9 @@ def test_an_undone_rejection_that_only_submit_a_look_up_or_pay_file_told_is_not_
 
     with start() as localnet:
         for_each_sdk(localnet, before)
-        assert not (localnet.folder / "elsewhere").exists()
+        # A folder that is named gets the rejection, though it has never paid.
+        told = [it.read_text() for it in localnet.folder.glob("elsewhere/books/*.told")]
+        assert [it.split()[::3] for it in told] == [[reference("SOUGHT").hex()]] * 3
         os.kill(localnet.processes[0], signal.SIGKILL)
     accept_loss(localnet)
     with start() as localnet:
