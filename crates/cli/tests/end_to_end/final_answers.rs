@@ -7,6 +7,7 @@ use tidewater_client::{Client, Outbox, Search, unsigned, with_reference};
 use tidewater_protocol::{
     Action, BookClaim, Currency, Leg, Order, Outcome, Reference, Signatory, Transfer,
 };
+use tidewater_testkit::expect_failure;
 
 use crate::connector::Connector;
 use crate::feed::network_that_can_go_back;
@@ -181,11 +182,8 @@ async fn a_signer_sees_the_reference_that_an_order_without_claims_uses_up() {
     }
 }
 
-#[tokio::test]
-async fn a_seizure_without_an_outbox_is_not_made_again_by_one() {
-    let folder = Folder::new();
-    let _network = folder.localnet(4);
-    amend(&folder, "powers", "--set issuer_seizes_USD=1", &founders());
+/// Without an outbox, and then with the command under the same reference. It gives both ids.
+async fn seize_twice(folder: &Folder) -> [String; 2] {
     folder.run(&format!("--json wallet freeze {BOB} --key {ISSUER}")).json(0);
     let (client, issuer) = (folder.client(), folder.wallet(ISSUER));
     let signer = Signatory::first_key_of(issuer.id());
@@ -194,7 +192,16 @@ async fn a_seizure_without_an_outbox_is_not_made_again_by_one() {
         issuer.cosign(&unsigned(&with_reference(order, "COURT").unwrap()).unwrap()).unwrap();
     assert_eq!(client.submit(first.clone()).await.unwrap().entry().outcome, Outcome::Applied);
     let again = format!("--json wallet seize {BOB} --amount 2 --key {ISSUER} --reference COURT");
-    assert_eq!(id_in(&folder.run(&again).json(0)), first.id().to_string());
+    [first.id().to_string(), id_in(&folder.run(&again).json(0)).into()]
+}
+
+#[tokio::test]
+async fn a_seizure_without_an_outbox_is_not_made_again_by_one() {
+    let folder = Folder::new();
+    let _network = folder.localnet(4);
+    amend(&folder, "powers", "--set issuer_seizes_USD=1", &founders());
+    let [first, again] = seize_twice(&folder).await;
+    assert_eq!(first, again);
     folder.run("--json audit --validator 1").json(0);
 }
 
@@ -256,4 +263,45 @@ fn any_other_network_gets_no_fence() {
     let _network = folder.localnet(1);
     folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 2 --reference R")).json(0);
     assert_eq!(latest_attempt(&folder, "localnet/outbox", "R"), None);
+}
+
+#[test]
+fn a_key_that_another_folder_pays_later_has_a_fence_too() {
+    let (_turn, folder) = (take_turn(6780), unpack("eaedd3b-outbox"));
+    let _network = folder.localnet(4);
+    for (key, outbox) in [("FIRST", "own"), ("LATER", "other"), ("LAST", "own")] {
+        let payment = format!("--from {ALICE} --to {BOB} --amount 2 --reference {key}");
+        folder.run(&format!("--json send {payment} --outbox {outbox}")).json(0);
+    }
+    expect_failure("final-3", "has no fence", || {
+        assert!(latest_attempt(&folder, "own", "LATER").is_some(), "it has no fence");
+    });
+}
+
+#[tokio::test]
+async fn eight_fees_do_not_hide_the_plain_payment_after_them() {
+    let folder = Folder::new();
+    let _network = folder.localnet(1);
+    let (client, alice) = (folder.client(), folder.wallet(ALICE));
+    let pay_plainly = async |amount| {
+        let mut order = client.order(folder.wallet(BOB).id(), Currency::USD, amount).await;
+        order.reference = key("R");
+        client.submit(alice.sign(&order).unwrap()).await.unwrap();
+    };
+    for amount in (1..=8).chain([100]) {
+        pay_plainly(amount).await;
+    }
+    let repeat = folder.run(&format!("send --from {ALICE} --to {BOB} --amount 1 --reference R"));
+    expect_failure("final-2", "other contents", || {
+        assert_eq!(repeat.code, 0, "{}", repeat.errors);
+    });
+}
+
+#[tokio::test]
+async fn in_version_7_too_a_seizure_without_an_outbox_is_not_made_again_by_one() {
+    let (_turn, folder) = (take_turn(6880), unpack("a2ceeff6-outboxes"));
+    let _nodes = start_all(&folder, 6880);
+    crate::upgrade::amend(&folder, "powers", "--set issuer_seizes_USD=1");
+    let [first, again] = seize_twice(&folder).await;
+    expect_failure("final-4", "seized twice", || assert_eq!(first, again, "it was seized twice"));
 }
