@@ -1,22 +1,27 @@
 //! A hedged read: asks as few validators as needed, in order of preference, and more if they are
 //! slow. Once an honest one has failed, those that are left cannot hold it up if all of them may be liars.
+//! Whoever has kept it waiting is [set back](super::standing).
 
-use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
+use std::vec;
 
 use futures_util::StreamExt;
+use futures_util::future::{Join, Ready, join, ready};
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::Denials;
+use crate::reads::standing::line;
 use crate::reads::waits::HEDGE_DELAY;
 use crate::{ReadError, Validator};
 
-pub(super) struct HedgedRead<'a, Ask, Asking> {
-    unasked: slice::Iter<'a, Arc<Validator>>,
+pub(super) struct HedgedRead<'a, Ask, Asking: Future> {
+    unasked: vec::IntoIter<&'a Arc<Validator>>,
     ask: Ask,
-    asking: FuturesUnordered<Asking>,
+    /// Each with its place among the `asked`.
+    asking: FuturesUnordered<Join<Ready<usize>, Asking>>,
+    asked: Vec<Option<Call<'a>>>,
     /// How many are asked beyond those that are wanted.
     spare: usize,
     widen_at: Instant,
@@ -30,18 +35,35 @@ pub(super) struct HedgedRead<'a, Ask, Asking> {
     doubted_at: Option<Instant>,
 }
 
+/// It is judged when it ends, or when the read does.
+struct Call<'a> {
+    validator: &'a Validator,
+    asked_at: Instant,
+    /// It has answered, or is the preferred one and has not failed.
+    is_excused: bool,
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        if !self.is_excused && self.asked_at.elapsed() > HEDGE_DELAY / 2 {
+            self.validator.standing.set_back();
+        }
+    }
+}
+
 impl<'a, Ask, Asking, T> HedgedRead<'a, Ask, Asking>
 where
     Ask: Fn(&'a Validator) -> Asking,
     Asking: Future<Output = Result<T, ReadError>>,
 {
     pub fn new(validators: &'a [Arc<Validator>], ask: Ask) -> Self {
-        let (unasked, asking) = (validators.iter(), FuturesUnordered::new());
+        let (unasked, asking) = (line(validators).into_iter(), FuturesUnordered::new());
         let widen_at = Instant::now() + HEDGE_DELAY;
         Self {
             unasked,
             ask,
             asking,
+            asked: Vec::new(),
             spare: 0,
             widen_at,
             last_error: ReadError::Unconfirmed,
@@ -62,12 +84,16 @@ where
                 self.widen_at = Instant::now() + HEDGE_DELAY;
             }
             let lacking = (wanted + self.spare).saturating_sub(self.asking.len());
-            let more = self.unasked.by_ref().take(lacking);
-            self.asking.extend(more.map(|validator| (self.ask)(validator)));
+            for validator in self.unasked.by_ref().take(lacking) {
+                self.asking.push(join(ready(self.asked.len()), (self.ask)(validator)));
+                let (asked_at, is_excused) = (Instant::now(), validator.standing.is_preferred);
+                self.asked.push(Some(Call { validator, asked_at, is_excused }));
+            }
             if self.is_held_up() {
                 return Err(self.last_error.clone());
             }
             let next = timeout_at(self.widen_at, self.asking.next()).await;
+            let next = next.map(|it| it.map(|(place, answer)| self.note(place, answer)));
             self.failures += usize::from(matches!(next, Ok(Some(Err(_)))));
             match next {
                 Ok(Some(Ok(answer))) => return Ok(answer),
@@ -79,6 +105,11 @@ where
                 Err(_) => {}
             }
         }
+    }
+
+    fn note(&mut self, place: usize, answer: Result<T, ReadError>) -> Result<T, ReadError> {
+        self.asked[place].take().expect("each answers once").is_excused = answer.is_ok();
+        answer
     }
 
     /// Whether more than f have failed, and the last f or fewer have since had the time for a call.
@@ -116,6 +147,27 @@ mod tests {
             waited_for += usize::from(read.next(wanted).await.unwrap());
         }
         assert!(waited_for <= 5, "it waited for {waited_for} liars");
+    }
+
+    #[tokio::test]
+    async fn validators_that_were_silent_in_one_read_are_last_in_the_next() {
+        let network = Network::of(TestNetwork::new(10).committee);
+        let validators = Client::new(network, ClientConfig::default()).unwrap().validators();
+        let asked = parking_lot::Mutex::new(0);
+        let ask = async |validator: &Validator| {
+            if validators[..3].iter().any(|it| it.member == validator.member) {
+                *asked.lock() += 1;
+                std::future::pending::<()>().await;
+            }
+            Ok(())
+        };
+        for _ in 0..5 {
+            let mut read = HedgedRead::new(&validators, ask);
+            for wanted in (1..=4).rev() {
+                read.next(wanted).await.unwrap();
+            }
+        }
+        assert_eq!(*asked.lock(), 3);
     }
 
     #[tokio::test]

@@ -12,12 +12,14 @@ mod history;
 mod pages;
 mod race;
 mod rotation;
+pub(crate) mod standing;
 pub(crate) mod statement;
 pub(crate) mod statement_stream;
 mod survey;
 pub(crate) mod waits;
 mod wallet_follower;
 mod wallets_follower;
+pub(crate) mod work;
 
 use std::sync::Arc;
 
@@ -114,7 +116,7 @@ impl Client {
     pub async fn log(&self, from: Position, limit: usize) -> Result<Vec<LogRecord>, ReadError> {
         let query = LogQuery { from, limit, proofs: true };
         let page = |it: Arc<Validator>| async move {
-            Ok(Some(it.log(query).await?).filter(|it| !it.is_empty()))
+            Ok(Some(with_retries(|| it.log(query)).await?).filter(|it| !it.is_empty()))
         };
         Ok(self.in_newest_epoch(|roster| unless_ended(roster, page)).await?.unwrap_or_default())
     }
@@ -139,11 +141,7 @@ impl Client {
     pub async fn lookup_all(&self, ids: &[TransferId]) -> Result<Vec<Resolution>, ReadError> {
         let mut all = Vec::new();
         for ids in ids.chunks(MAX_LOOKED_UP_IDS) {
-            let read = |roster: Arc<Roster>| async move {
-                HedgedRead::new(&roster.validators, |it| with_retries(|| it.transfers(ids)))
-                    .next(1)
-                    .await
-            };
+            let read = |roster| look_up_in_bulk(roster, ids);
             let mut lookups = self.in_newest_epoch(read).await.unwrap_or_default().into_iter();
             let resolve = |(id, lookup): (TransferId, _)| async move {
                 match lookup {
@@ -222,6 +220,40 @@ where
         ends += 1;
     }
     Ok(None)
+}
+
+/// One validator's "pending" proves nothing. So f+1 are asked for what the first has not shown, and
+/// whoever has not shown what another does is set back.
+async fn look_up_in_bulk(
+    roster: Arc<Roster>,
+    ids: &[TransferId],
+) -> Result<Vec<Lookup>, ReadError> {
+    async fn ask<'a>(
+        validator: &'a Validator,
+        ids: &[TransferId],
+    ) -> Result<(&'a Validator, Vec<Lookup>), ReadError> {
+        Ok((validator, with_retries(|| validator.transfers(ids)).await?))
+    }
+    let is_shown = |it: &Lookup| matches!(it, Lookup::Settled(..));
+    let (first, mut all) = HedgedRead::new(&roster.validators, |it| ask(it, ids)).next(1).await?;
+    let open = Vec::from_iter((0..ids.len()).filter(|&it| !is_shown(&all[it])));
+    let open_ids = Vec::from_iter(open.iter().map(|&it| ids[it]));
+    let mut read = HedgedRead::new(&roster.validators, |it| ask(it, &open_ids));
+    let mut earlier = vec![first];
+    for wanted in (1..=roster.committee.one_honest()).rev() {
+        if all.iter().all(is_shown) {
+            break;
+        }
+        let Ok((validator, lookups)) = read.next(wanted).await else { break };
+        for (&place, lookup) in open.iter().zip(lookups) {
+            if is_shown(&lookup) && !is_shown(&all[place]) {
+                all[place] = lookup;
+                earlier.drain(..).for_each(|it| it.standing.set_back());
+            }
+        }
+        earlier.push(validator);
+    }
+    Ok(all)
 }
 
 async fn look_up(roster: Arc<Roster>, id: TransferId) -> Result<Resolution, ReadError> {

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::dispatch::Slot;
 use crate::keys::passes::Passes;
+use crate::reads::standing::Standing;
 use crate::reads::waits::TURN;
 use crate::transport::connection::{Address, Connection};
 use crate::trust::dissent::{Dissent, Witness};
@@ -52,8 +53,6 @@ pub(crate) struct Directory {
     pub passes: Arc<Passes>,
     /// These are never opened. A seed is seldom asked, so each time gets another connection.
     pub seeds: Vec<Arc<Connection>>,
-    /// The member that last gave a long read first.
-    pub last_winner: Mutex<Option<PublicKey>>,
     /// Orders the members that are not listed, differently for each client.
     shuffle: RandomState,
     newest: Mutex<Option<Arc<Roster>>>,
@@ -86,7 +85,6 @@ impl Directory {
             config,
             passes: Arc::default(),
             seeds,
-            last_winner: Mutex::default(),
             shuffle,
             newest,
             runtime: Handle::current(),
@@ -158,6 +156,8 @@ impl Directory {
             };
             let (member, voting_key) = (member.governance_key, member.public_key);
             let kept = former.iter().find(|it| it.member == member);
+            let new_standing = || Standing::new(place == Some(0), address.token.is_some());
+            let standing = kept.map_or_else(new_standing, |it| it.standing.clone());
             let connection = match kept.filter(|it| it.connection.address == address) {
                 Some(validator) => validator.connection.clone(),
                 None => Connection::new(
@@ -168,7 +168,13 @@ impl Directory {
                 ),
             };
             slots[index.as_usize()] = Some(validators.len());
-            validators.push(Arc::new(Validator { index, member, voting_key, connection }));
+            validators.push(Arc::new(Validator {
+                index,
+                member,
+                voting_key,
+                connection,
+                standing,
+            }));
         }
         let dissent = Dissent::new(committee.epoch(), committee.one_honest().min(validators.len()));
         Roster { committee, validators, slots, dissent }

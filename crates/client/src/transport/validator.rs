@@ -5,7 +5,7 @@
 //! validator's word. Nobody else is asked, so call [`Client::refresh`](crate::Client::refresh) first.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_protocol::{
@@ -24,12 +24,16 @@ use tonic::Streaming;
 
 use crate::ReadError;
 use crate::error::{bad, expect};
+use crate::reads::standing::Standing;
+use crate::reads::work;
 use crate::submit::link::{self, TRANSFERS_PER_MESSAGE};
 use crate::submit::owed::Owed;
 use crate::transport::connection::Connection;
 
 /// A page of blocks must reach a proof, and those can lie far apart.
 const MAX_BLOCK_PAGE_BYTES: usize = 64 << 20;
+/// The longest that a book's entry may take, in a page that has only a part of what was asked for.
+const TIME_PER_ENTRY: Duration = Duration::from_nanos(1_000_000_000 / 16_384);
 
 pub(crate) type LogStream = Streaming<proto::LogPage>;
 
@@ -46,6 +50,7 @@ pub struct Validator {
     pub(crate) member: PublicKey,
     pub(crate) voting_key: ValidatorPublicKey,
     pub(crate) connection: Arc<Connection>,
+    pub(crate) standing: Arc<Standing>,
 }
 
 impl Validator {
@@ -251,7 +256,16 @@ impl Validator {
     /// A page of a wallet's book. Nothing in it is verified here: it must hash to a proven head.
     pub async fn book_entries(&self, query: BookEntriesQuery) -> Result<BookPage, ReadError> {
         let request = self.request_as(&[Scope::Wallet(query.wallet)], query.into());
-        Ok(call!(self.connection, get_book_entries, request)?.try_into()?)
+        let began = Instant::now();
+        let page = BookPage::try_from(call!(self.connection, get_book_entries, request)?)?;
+        let allowed = TIME_PER_ENTRY * page.entries.len() as u32;
+        let is_partial = (page.entries.len() as u64) < query.end.saturating_sub(query.from);
+        // Otherwise a liar could give each page short, and just in time.
+        if is_partial && query.limit == 0 && began.elapsed() > allowed {
+            self.standing.set_back();
+        }
+        work::add(allowed / 4);
+        Ok(page)
     }
 
     /// The records at the first few of these positions of a wallet's book.
@@ -370,7 +384,8 @@ impl Validator {
 
     /// An id leaves out the signatures, so a receipt does not vouch for those beside it.
     fn check_signatures(&self, transfers: &[Transfer]) -> Result<(), ReadError> {
-        expect(self.connection.network.committee().are_signed(transfers), "a signature was altered")
+        let committee = self.connection.network.committee();
+        expect(work::counting(|| committee.are_signed(transfers)), "a signature was altered")
     }
 
     async fn verify_records(
@@ -385,7 +400,8 @@ impl Validator {
             receipts.chunk_by_mut(|a, b| a.results.statement == b.results.statement).collect();
         for block in blocks {
             self.prepare_for(&block[0].results).await?;
-            let results = self.connection.network.verify_results(block[0].results.clone())?;
+            let results = block[0].results.clone();
+            let results = work::counting(|| self.connection.network.verify_results(results))?;
             check_inclusions(block.iter().map(|it| &it.inclusion), &results.statement)?;
             block.iter_mut().for_each(|it| it.results.clone_from(&results));
         }

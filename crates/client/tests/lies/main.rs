@@ -10,4 +10,5 @@ mod pressure;
 mod receipts;
 mod records;
 mod script;
+mod slowness;
 mod time;

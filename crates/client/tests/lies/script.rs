@@ -2,6 +2,8 @@
 
 use std::fmt::Debug;
 use std::future::ready;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -88,6 +90,21 @@ impl Script {
         let deny =
             async || tonic::Status::permission_denied("no pass").into_http::<axum::body::Body>();
         Self(self.0.route(&format!("/tidewater.v1.Tidewater/{method}"), axum::routing::post(deny)))
+    }
+
+    /// Says to the first few calls of `method` that the client is over its limit.
+    pub fn limiting(self, method: &'static str, calls: u32) -> Self {
+        let count = Arc::new(AtomicU32::new(0));
+        let guard = move |request: Request, next: Next| {
+            let is_over =
+                request.uri().path().ends_with(method) && count.fetch_add(1, Relaxed) < calls;
+            async move {
+                let mut status = tonic::Status::resource_exhausted("over its limit");
+                status.metadata_mut().insert("grpc-retry-pushback-ms", 10.into());
+                if is_over { status.into_http() } else { next.run(request).await }
+            }
+        };
+        Self(self.0.layer(from_fn(guard)))
     }
 
     /// Starts to answer, and gives its URL.
