@@ -10,8 +10,6 @@ use tidewater_protocol::{AddressError, PublicKey, Signatory, WalletId, WalletKey
 
 use crate::files;
 
-/// What a new signer is tried on. Its tag is that of no transfer and no document.
-const TRIAL: &[u8] = b"\x11? is this signer the key's?";
 /// What comes before an Ed25519 key in the DER of a SubjectPublicKeyInfo (RFC 8410).
 const DER_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
@@ -81,7 +79,7 @@ pub fn create_for_signer(
     signer: String,
     resident: bool,
 ) -> anyhow::Result<KeyFile> {
-    outside(key, signer.clone(), resident).signature(TRIAL)?;
+    outside(key, signer.clone(), resident).check()?;
     write(
         path,
         WalletFile {

@@ -43,6 +43,7 @@ pub use client::Client;
 pub use config::{ClientConfig, Endpoint};
 pub use durable::sync_name;
 pub use error::{ConfigError, Failure, ReadError, SubmitError};
+pub use keys::queue::SignerQueue;
 pub use keys::signer::{SignError, Signer};
 pub use outbox::{
     Derived, EarlierOrder, Final, Meaning, Outbox, OutboxAnswer, OutboxError, Question, Scope,

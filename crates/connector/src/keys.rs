@@ -1,35 +1,73 @@
-//! The keys that a connector holds for one wallet.
+//! The keys that a connector holds for one wallet, and who gets a turn at an outside signer.
 
-use std::error::Error;
-use std::io::ErrorKind;
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use tidewater_client::{SignError, Signer};
-use tidewater_protocol::Transfer;
-use tokio::sync::Semaphore;
+use tidewater_client::{SignError, Signer, SignerQueue};
+use tidewater_protocol::{Transfer, WalletId};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::RETRY_DELAY;
 use crate::payer::Failure;
 
-/// The most orders that have a deadline but no signature yet.
+/// The most orders that have a deadline but no signature yet, with keys in memory.
 const MAX_UNSIGNED: usize = 4096;
-/// The same with an outside signer, which may be slow: the one that it signs, and the next.
-const MAX_UNSIGNED_OUTSIDE: usize = 2;
 
 pub(crate) struct Keys {
     pub signers: Vec<Signer>,
-    pub unsigned: Arc<Semaphore>,
-    /// When an outside signer last failed, and why. A wrong PIN must not be tried for every order.
-    /// Held while one signs, since some tokens fail under two logins at once.
-    last_failure: Mutex<Option<(Instant, String)>>,
+    unsigned: Arc<Semaphore>,
+    /// One for all of them, since two may be in the same token.
+    queue: SignerQueue,
+    /// Each listed firm may have one job in the queue.
+    shares: Mutex<HashMap<WalletId, Arc<Semaphore>>>,
+}
+
+/// What an order holds from before it is dated until its signers have had it.
+#[derive(Default)]
+pub(crate) struct Places {
+    held: Vec<OwnedSemaphorePermit>,
+    began: Option<Instant>,
+    /// Why it has got none. It is still looked up, but not signed.
+    refusal: Option<String>,
+}
+
+impl Places {
+    /// Waits for room with each of these keys, up to the first that are outside: a wallet whose signer
+    /// hangs must not hold another's places too. Each comes with whether all of its keys sign.
+    pub async fn take(signing: Vec<(Arc<Keys>, bool)>, began: Instant) -> Self {
+        let mut places = Self { began: Some(began), ..Self::default() };
+        for (keys, do_all_sign) in signing {
+            if keys.quickest().is_outside() || (do_all_sign && keys.is_outside()) {
+                match keys.queue.place(began).await {
+                    Ok(place) => places.held.push(place),
+                    Err(why) => places.refusal = Some(format!("the signer has failed: {why}")),
+                }
+                break;
+            }
+            places.held.extend(keys.unsigned.clone().acquire_owned().await);
+        }
+        places
+    }
+
+    /// From when the order's wait for a silent signer counts, unless that has ended.
+    pub fn began(&self) -> Result<Instant, Failure> {
+        self.refusal.clone().map_or(Ok(self.call_began()), |why| Err(Failure::Signer(why)))
+    }
+
+    pub fn call_began(&self) -> Instant {
+        self.began.unwrap_or_else(Instant::now)
+    }
+
+    /// Lets the next order be dated.
+    pub fn release(&mut self) {
+        self.held.clear();
+    }
 }
 
 impl Keys {
     pub fn new(signers: Vec<Signer>) -> Arc<Self> {
-        let is_outside = signers.iter().any(Signer::is_outside);
-        let places = if is_outside { MAX_UNSIGNED_OUTSIDE } else { MAX_UNSIGNED };
-        Self { signers, unsigned: Semaphore::new(places).into(), last_failure: None.into() }.into()
+        let (unsigned, (queue, shares)) = (Semaphore::new(MAX_UNSIGNED).into(), Default::default());
+        Self { signers, unsigned, queue, shares }.into()
     }
 
     pub fn is_outside(&self) -> bool {
@@ -41,41 +79,46 @@ impl Keys {
         self.signers.iter().min_by_key(|it| it.is_outside()).expect("a wallet has a key")
     }
 
-    /// Adds the signatures that the transfer wants of them.
-    pub async fn cosign(self: Arc<Self>, transfer: Transfer) -> Result<Transfer, Failure> {
-        let wanted = Vec::from_iter(transfer.missing_signers().map(|it| it.key));
-        if !self.signers.iter().any(|it| wanted.contains(&it.id())) {
-            return Ok(transfer);
+    /// Waits for this firm's share of an outside signer, so that no firm's calls can starve the rest.
+    pub async fn share(
+        &self,
+        firm: WalletId,
+        patience: Duration,
+    ) -> Result<Option<OwnedSemaphorePermit>, Failure> {
+        if !self.is_outside() {
+            return Ok(None);
         }
-        self.with(move |keys| {
-            let mut signers = keys.signers.iter().filter(|it| wanted.contains(&it.id()));
-            signers.try_fold(transfer, |it, signer| signer.cosign(&it))
-        })
-        .await
+        let share = {
+            let mut shares = self.shares.lock().expect("nothing panics with it");
+            shares.entry(firm).or_insert_with(|| Semaphore::new(1).into()).clone()
+        };
+        let busy = |_| Failure::Signer("the signer is busy with this firm's other calls".into());
+        tokio::time::timeout(patience, share.acquire_owned()).await.map(Result::ok).map_err(busy)
     }
 
-    /// Lets `sign` use them, on a thread that may block if it has to.
-    pub async fn with<T: Send + 'static>(
-        self: Arc<Self>,
-        sign: impl FnOnce(&Self) -> Result<T, SignError> + Send + 'static,
-    ) -> Result<T, Failure> {
-        if !self.is_outside() {
-            return sign(&self).map_err(|error| Failure::Signer(error.to_string()));
-        }
-        let signing = tokio::task::spawn_blocking(move || {
-            let mut last_failure = self.last_failure.lock().expect("nothing panics with it");
-            if let Some((_, why)) = last_failure.clone().filter(|it| it.0.elapsed() < RETRY_DELAY) {
-                return Err(why);
+    /// Adds the signatures that the transfer wants of them.
+    pub async fn cosign(
+        &self,
+        mut transfer: Transfer,
+        began: Instant,
+    ) -> Result<Transfer, Failure> {
+        for signer in &self.signers {
+            if transfer.missing_signers().any(|it| it.key == signer.id()) {
+                transfer = self.with(signer, began, move |it| it.cosign(&transfer)).await?;
             }
-            sign(&self).map_err(|error| {
-                tracing::warn!(cause = error.source(), "{error}");
-                // A call that hangs says nothing of the next.
-                if !matches!(&error, SignError::Failed(_, it) if it.kind() == ErrorKind::TimedOut) {
-                    *last_failure = Some((Instant::now(), error.to_string()));
-                }
-                error.to_string()
-            })
-        });
-        signing.await.unwrap_or_else(|error| Err(error.to_string())).map_err(Failure::Signer)
+        }
+        Ok(transfer)
+    }
+
+    /// Lets `sign` use one of them, in its turn.
+    pub async fn with<T: Send + 'static>(
+        &self,
+        signer: &Signer,
+        began: Instant,
+        sign: impl FnOnce(&Signer) -> Result<T, SignError> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let signing = self.queue.run(signer, began, sign);
+        // A box keeps each of the many open orders small.
+        Box::pin(signing).await.map_err(|error| Failure::Signer(error.to_string()))
     }
 }

@@ -13,10 +13,11 @@ use tidewater_client::{
     Used, hold_life,
 };
 use tidewater_protocol::{Action, Order, Reference, Signatory, Timestamp, Transfer, WalletId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 use crate::corridor::{Circle, Exchange, Refunds, Refusal, Sealed, Tags};
-use crate::keys::Keys;
+use crate::kept_passes::KeptPass;
+use crate::keys::{Keys, Places};
 use crate::memory::Memory;
 use crate::other_books::OtherBooks;
 use crate::{Group, Payment, Status, Store};
@@ -25,8 +26,6 @@ use crate::{Group, Payment, Status, Store};
 const MAX_OPEN: usize = 65_536;
 /// The most keys that are looked up at once. They share the reads of their records.
 pub(crate) const MAX_SOUGHT: usize = 8192;
-/// The pause before a signer that has failed is asked for a pass again. A wrong PIN must not lock it.
-const PASS_RETRY_DELAY: Duration = Duration::from_mins(10);
 
 /// What an operator may choose.
 #[derive(Default)]
@@ -144,19 +143,20 @@ impl Payer {
                 Some((it, keys.expect("the group wallet has a key")))
             }
         };
-        let (group_wallet, mut failed) = (group.as_ref().map(|it| it.0), Vec::new());
+        let group_wallet = group.as_ref().map(|it| it.0);
         let others = wallets.iter().filter(|it| Some(*it.0) != group_wallet);
         for (&wallet, keys) in group.iter().map(|it| (&it.0, &it.1)).chain(others) {
-            match client.read_with(wallet, keys.quickest()) {
-                Ok(()) => {}
-                Err(error) if Some(wallet) == group_wallet || wallets.len() == 1 => {
-                    return Err(error);
-                }
-                Err(error) => {
+            let signed = client.read_with(wallet, keys.quickest());
+            if Some(wallet) == group_wallet || wallets.len() == 1 {
+                signed?;
+            } else if keys.quickest().is_outside() {
+                let kept = KeptPass::new(&client, &folder, wallet, keys);
+                if let Err(error) = &signed {
                     tracing::warn!(%wallet, %error, "the other wallets go on without this signer");
                     client.pay_as(wallet);
-                    failed.push(wallet);
+                    kept.show();
                 }
+                tokio::spawn(kept.keep(signed.is_ok()));
             }
         }
         let outbox = Outbox::new(client.clone(), &folder).with_exact_lives();
@@ -182,7 +182,6 @@ impl Payer {
                 memory.keep_reading(&reader).await;
             }
         });
-        failed.into_iter().for_each(|it| _ = tokio::spawn(payer.clone().ask_for_a_pass(it)));
         Ok(payer)
     }
 
@@ -231,16 +230,6 @@ impl Payer {
     /// The wallet whose book must hold every key of this one.
     pub(crate) fn keeper_of(&self, wallet: WalletId) -> WalletId {
         self.group.as_ref().map_or(wallet, |it| it.0)
-    }
-
-    async fn ask_for_a_pass(self: Arc<Self>, wallet: WalletId) {
-        loop {
-            tokio::time::sleep(PASS_RETRY_DELAY).await;
-            let (client, keys) = (self.client.clone(), self.wallets[&wallet].clone());
-            if keys.with(move |it| client.read_with(wallet, it.quickest())).await.is_ok() {
-                return;
-            }
-        }
     }
 
     /// The wallet that a caller has named, or the only one.
@@ -313,14 +302,7 @@ impl Payer {
         extras: Extras,
         began: Instant,
     ) -> impl Future<Output = Payment> + use<> {
-        let mut unsigned = Vec::new();
-        for keys in self.signing(instruction.wallet) {
-            unsigned.extend(keys.unsigned.clone().acquire_owned().await);
-            // A wallet whose signer hangs must not hold the group wallet's places too.
-            if keys.is_outside() {
-                break;
-            }
-        }
+        let unsigned = self.places(instruction.wallet, &instruction.action, began).await;
         let (payer, open) = (self.clone(), self.open.clone().acquire_owned().await);
         self.client.await_room().await;
         let task = tokio::spawn(async move {
@@ -333,10 +315,23 @@ impl Payer {
         async { task.await.expect("it is never cancelled") }
     }
 
-    /// The keys that sign this wallet's orders: its own, and then the group wallet's.
-    fn signing(&self, wallet: WalletId) -> Vec<Arc<Keys>> {
-        let group = self.group.iter().filter(|it| it.0 != wallet).map(|it| &it.1);
-        self.keys(wallet).into_iter().chain(group).cloned().collect()
+    /// Waits until the signers of this wallet's order have room: its own keys, those of the connector's other
+    /// wallets in the legs, and one of the group wallet's.
+    pub(crate) async fn places(&self, wallet: WalletId, action: &Action, began: Instant) -> Places {
+        let legs = match action {
+            Action::Pay { legs } => &legs[..],
+            Action::Hold { terms } => &terms.legs,
+            _ => &[],
+        };
+        let named = legs.iter().flat_map(|it| [it.from, it.to]);
+        let others = named.filter(|&it| {
+            it != wallet && self.wallets.contains_key(&it) && self.is_party(it, legs)
+        });
+        let branches = others.map(|it| &self.wallets[&it]).filter(|it| it.is_outside());
+        let group = self.group.iter().filter(|it| it.0 != wallet).map(|it| (it.1.clone(), false));
+        let whole = self.keys(wallet).into_iter().chain(branches).map(|it| (it.clone(), true));
+        let signing = whole.chain(group).collect();
+        Places::take(signing, began).await
     }
 
     async fn carry_out(
@@ -344,7 +339,7 @@ impl Payer {
         instruction @ Instruction { wallet, reference, .. }: Instruction,
         Extras { life, sealed }: Extras,
         began: Instant,
-        mut unsigned: Vec<OwnedSemaphorePermit>,
+        mut unsigned: Places,
     ) -> Result<Payment, Failure> {
         let mut epoch = self.prepare(wallet).await?;
         let mut searched = self.others.holders(wallet, reference, began).await?;
@@ -413,7 +408,7 @@ impl Payer {
         &self,
         order: &Order,
         sending: &Sending<'_>,
-        unsigned: Vec<OwnedSemaphorePermit>,
+        unsigned: Places,
     ) -> Result<OutboxAnswer, Failure> {
         if self.fault(order).is_some() {
             Box::pin(self.client.confirm_present()).await.map_err(OutboxError::from)?;
@@ -423,8 +418,9 @@ impl Payer {
         let Some((original, _)) = Tags::of(&order.memo).refund.filter(|_| spends) else {
             return self.pay(order, sending, unsigned).await;
         };
+        let began = unsigned.call_began();
         drop(unsigned);
-        Box::pin(self.refund(original, order, sending)).await
+        Box::pin(self.refund(original, order, sending, began)).await
     }
 
     /// What was paid under the group wallet stays its key's answer, whatever a wallet has paid outside.
@@ -466,7 +462,7 @@ impl Payer {
         &self,
         order: &Order,
         Sending { scope, epoch, circle }: &Sending<'_>,
-        unsigned: Vec<OwnedSemaphorePermit>,
+        unsigned: Places,
     ) -> Result<OutboxAnswer, Failure> {
         let signers = order.signers.iter().chain(&scope.group);
         let mut signing = Vec::from_iter(signers.filter_map(|it| self.keys(it.wallet)).cloned());
@@ -482,13 +478,12 @@ impl Payer {
                 if is_outdated {
                     return Err(Failure::NewEpoch);
                 }
+                let began = places.began()?;
                 if let Some(circle) = circle {
-                    // A silent firm must not hold up the payments to others.
-                    places.clear();
-                    transfer = Box::pin(circle.gather(transfer)).await?;
+                    transfer = Box::pin(circle.gather(transfer, &mut places)).await?;
                 }
                 for keys in signing {
-                    transfer = keys.cosign(transfer).await?;
+                    transfer = keys.cosign(transfer, began).await?;
                 }
                 drop(places);
                 Ok::<_, Failure>(transfer)
@@ -518,7 +513,7 @@ impl Payer {
         let order = self.order(Instruction { wallet, reference, text, action, memo }).await;
         let sending = Sending { scope: &Scope::default(), epoch: None, circle: None };
         let noting = async {
-            self.tell(wallet, &order, self.pay(&order, &sending, Vec::new()).await?).await
+            self.tell(wallet, &order, self.pay(&order, &sending, Places::default()).await?).await
         };
         noting.await.unwrap_or_else(Payment::from)
     }

@@ -18,6 +18,7 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use crate::database::InTime;
+use crate::database_address::reachable;
 use crate::{RETRY_DELAY, StoreError};
 
 /// How long a call waits for a connection. That leaves time to learn why none comes.
@@ -70,7 +71,8 @@ impl Pool {
     }
 
     pub async fn postgres(url: &str, size: u32) -> Result<Self, StoreError> {
-        check_sessions(url).await?;
+        let present = reachable(url).await;
+        check_sessions(&present).await?;
         let turn = Arc::new(Mutex::new(Instant::now()));
         let connections = options(size)
             .after_connect(move |it, _| {
@@ -100,7 +102,7 @@ impl Pool {
                     async { it.execute(CHECK_SESSION).await.and(check_writable(it).await) };
                 checks.in_time().map_ok(|()| true).boxed()
             })
-            .connect_lazy(url)?;
+            .connect_lazy(&present)?;
         Ok(Self { connections, url: Some(Arc::new(Mutex::new(Url(url.into())))) })
     }
 
@@ -116,11 +118,20 @@ impl Pool {
                 Err(_) => {}
             }
         };
-        // The driver keeps the cause to itself.
-        if matches!(answer, Err(sqlx::Error::PoolTimedOut))
+        if let Err(error) = &answer
             && let Ok(url) = url.try_lock()
         {
-            _ = connect(&url.0).within(PROBE_TIMEOUT).await?.close().within(RETRY_DELAY).await;
+            let present = reachable(&url.0).await;
+            self.connections.set_connect_options(present.parse()?);
+            // The driver keeps the cause to itself.
+            if matches!(error, sqlx::Error::PoolTimedOut) {
+                _ = connect(&present)
+                    .within(PROBE_TIMEOUT)
+                    .await?
+                    .close()
+                    .within(RETRY_DELAY)
+                    .await;
+            }
         }
         answer
     }

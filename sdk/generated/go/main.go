@@ -35,7 +35,7 @@ func main() {
 		return nil
 	})))
 
-	payment := NewPayment{To: payee, Amount: "25.00", Currency: "USD"}
+	payment := PaymentRequest{To: payee, Amount: "25.00", Currency: "USD"}
 	paid := must(client.PayWithResponse(ctx, &PayParams{IdempotencyKey: "GO-1"}, payment))
 	fmt.Println("paid", applied(paid.JSON200, paid.Body))
 	found := must(client.FindPaymentWithResponse(ctx, &FindPaymentParams{Reference: "GO-1"}))

@@ -26,7 +26,7 @@ async function answer<T>(call: () => Promise<{ data?: T; error?: unknown; respon
   throw new Error("the outcome is not known yet");
 }
 
-const pay = (firm: Connector, name: string, body: Schemas["NewPayment"]) =>
+const pay = (firm: Connector, name: string, body: Schemas["PaymentRequest"]) =>
   answer(() => firm.POST("/v1/payments", { params: key(name), body }));
 
 async function movements(firm: Connector, name: string): Promise<Schemas["Movement"][]> {

@@ -92,13 +92,15 @@ pub enum Action {
     Change {
         wallet: String,
         currency: String,
-        sequence: u64,
+        /// A whole number. In a rejected order it may not fit in 63 bits.
+        sequence: f64,
         setting: Setting,
     },
     Freeze {
         wallet: String,
         currency: String,
-        sequence: u64,
+        /// A whole number. In a rejected order it may not fit in 63 bits.
+        sequence: f64,
         frozen: bool,
     },
     /// See docs/governance.md.
@@ -134,7 +136,8 @@ pub enum Action {
 pub struct HoldTerms {
     legs: Vec<Leg>,
     resolver: String,
-    expiry: u64,
+    /// A whole number. In a rejected order it may not fit in 63 bits.
+    expiry: f64,
     /// The SHA-256 of a secret that a settlement must show.
     lock: Option<String>,
 }

@@ -40,7 +40,7 @@ impl Cancel {
         let sign = async |note: &Transfer| terms::sign(note, &[&payer.key]).context(MayBePaid);
         let scope = Scope::default();
         let cancelling = outbox.cancel(payer.signatory(), self.reference.bytes, &scope, sign);
-        let verdict = match terms::explaining(terms::RUN_AGAIN.into(), cancelling).await? {
+        let verdict = match terms::explaining(&client, terms::RUN_AGAIN.into(), cancelling).await? {
             OutboxAnswer::Final(answer) => return self.conclude(&answer, &client, output),
             OutboxAnswer::Doubt(_) => unreachable!("nothing is derived"),
             OutboxAnswer::Open(note, Ok(receipt)) => {

@@ -43,7 +43,7 @@ pub async fn to_move(
             }
         }
     };
-    let held = terms::explaining("nothing is sent".into(), reading).await;
+    let held = terms::explaining(client, "nothing is sent".into(), reading).await;
     let held = held.context("without --currency, the wallet's accounts must be read first")?;
     Ok(only_one(client, held)?)
 }

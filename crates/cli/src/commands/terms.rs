@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tidewater_client::{
     Client, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
     sent_ids, unsigned,
@@ -183,7 +185,7 @@ pub async fn settle(
     let sign = async |transfer: &Transfer| {
         sign(transfer).context(MayBePaid).inspect(|it| sent_ids::note(genesis, it))
     };
-    match explaining(RUN_AGAIN.into(), outbox.submit(order, sign)).await {
+    match explaining(client, RUN_AGAIN.into(), outbox.submit(order, sign)).await {
         Ok((transfer, result)) => Ok(Verdict::new((&transfer).into(), Some(&transfer), result)),
         Err(error) => match error.downcast_ref() {
             Some(OutboxError::Unpaid(it)) => Ok(Verdict::unpaid(&it.0, it.1.entry().outcome)),
@@ -222,10 +224,10 @@ async fn send(
     sent_ids::note(genesis, transfer);
     let (id, genesis) = (FullId::from(transfer), genesis.display());
     let advice = format!("learn the outcome with `tidewater receipt get --genesis {genesis} {id}`");
-    explaining(advice, client.submit(transfer.clone())).await
+    explaining(client, advice, client.submit(transfer.clone())).await
 }
 
-pub async fn explaining<T>(advice: String, waiting: impl Future<Output = T>) -> T {
+pub async fn explaining<T>(client: &Client, advice: String, waiting: impl Future<Output = T>) -> T {
     let mut waiting = std::pin::pin!(waiting);
     if let Ok(result) = tokio::time::timeout(QUIET_WAIT, &mut waiting).await {
         return result;
@@ -234,5 +236,23 @@ pub async fn explaining<T>(advice: String, waiting: impl Future<Output = T>) -> 
         "No answer yet; `tidewater status` shows whether the validators are up. Check this machine's clock too.\n\
          If you stop waiting, {advice}.\n"
     ));
-    waiting.await
+    tokio::select! {
+        result = &mut waiting => result,
+        () = name_faults(client) => waiting.await,
+    }
+}
+
+/// Says why validators cannot be reached, as for a certificate that is not trusted. Each cause comes once.
+async fn name_faults(client: &Client) {
+    let (validators, mut named) = (client.validators(), std::collections::BTreeSet::new());
+    let ask = async |it: &tidewater_client::Validator| (it.index(), it.status().await);
+    let mut answers = FuturesUnordered::from_iter(validators.iter().map(|it| ask(it)));
+    while let Some((index, answer)) = answers.next().await {
+        let why =
+            answer.err().map(|it| format!("{:.300}", it.to_string().escape_debug().to_string()));
+        if let Some(why) = why.filter(|it| named.insert(it.clone())) {
+            let hint = if why.contains("certificate") { " (see --authority)" } else { "" };
+            output::note(format_args!("Validator {index}: {why}{hint}\n"));
+        }
+    }
 }

@@ -1,5 +1,7 @@
 //! Three firms on a private network, each with its own key, connector and bank.
 
+mod outside_signers;
+
 use std::collections::HashSet;
 use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, Mutex};

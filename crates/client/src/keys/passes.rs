@@ -51,6 +51,11 @@ impl Client {
         self.directory().passes.own_wallets.read().contains(&wallet)
     }
 
+    /// The wallet's own pass that it shows now.
+    pub fn pass_of(&self, wallet: WalletId) -> Option<Pass> {
+        Some(self.directory().passes.sources.lock().get(&Scope::Wallet(wallet))?.pass)
+    }
+
     /// The key that was given to [`Self::read_with`].
     pub(crate) fn reading_key(&self, wallet: WalletId) -> Option<Signer> {
         let sources = self.directory().passes.sources.lock();

@@ -2,13 +2,17 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
     Ed25519Signature, KeyProof, PublicKey, Transfer, WalletKey, verify_key_proofs,
 };
 
-use crate::keys::signer_command::{Resident, run};
+use crate::keys::signer_command::{COMMAND_TIMEOUT, Resident, run, silence};
+
+/// What a signer is given to show that it works. Its tag is that of no transfer and no document.
+const TRIAL: &[u8] = b"\x11? is this signer the key's?";
 
 type Sign = dyn Fn(&[u8]) -> Result<[u8; 64], SignError> + Send + Sync;
 
@@ -53,13 +57,17 @@ impl Signer {
     }
 
     /// Runs `line` with `sh` once, and again only after a failure. For each signature, it reads a line with
-    /// the message in hexadecimal, and answers with a line that has the signature. That may take 30 s.
+    /// the message in hexadecimal, and answers with a line that has the signature. That may take 30 s,
+    /// with the wait for other threads' signatures.
     pub fn resident(key: PublicKey, line: impl Into<String>) -> Self {
         let (line, running) = (line.into(), Mutex::new(None));
         let sign = move |message: &[u8]| {
-            let running = &mut *running.lock();
+            let due = Instant::now() + COMMAND_TIMEOUT;
+            let running = &mut *running
+                .try_lock_until(due)
+                .ok_or_else(|| SignError::Failed(key, silence()))?;
             // After a false answer, the next line might belong to this message.
-            check(key, message, Resident::ask(running, &line, message))
+            check(key, message, Resident::ask(running, &line, message, due))
                 .inspect_err(|_| *running = None)
         };
         Self { key, sign: Arc::new(sign), is_outside: true }
@@ -78,6 +86,11 @@ impl Signer {
     /// Signs bytes that begin with a tag and a network id, as those of transfers and documents do.
     pub fn signature(&self, signed_bytes: &[u8]) -> Result<[u8; 64], SignError> {
         (self.sign)(signed_bytes)
+    }
+
+    /// Has it sign a short message that means nothing.
+    pub fn check(&self) -> Result<(), SignError> {
+        self.signature(TRIAL).map(drop)
     }
 
     /// Adds this key's signature to an [`unsigned`](crate::unsigned) or partly signed transfer.

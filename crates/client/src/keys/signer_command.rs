@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 /// How long a signer's command may take. An order has usually expired by then.
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn start(line: &str) -> io::Result<(Child, ChildStdin, ChildStdout)> {
     let mut shell = Command::new("sh");
@@ -16,7 +16,7 @@ fn start(line: &str) -> io::Result<(Child, ChildStdin, ChildStdout)> {
     Ok((child, input, output))
 }
 
-fn silence() -> io::Error {
+pub(crate) fn silence() -> io::Error {
     let why = format!("its command gave no answer in {} s", COMMAND_TIMEOUT.as_secs());
     io::Error::new(io::ErrorKind::TimedOut, why)
 }
@@ -56,10 +56,15 @@ pub(crate) struct Resident {
 
 impl Resident {
     /// One that has ended since its last answer is started again, as after an HSM has closed an idle session.
-    pub fn ask(running: &mut Option<Self>, line: &str, message: &[u8]) -> io::Result<Vec<u8>> {
-        let answer = match running.as_ref().map(|it| it.answer(message)) {
+    pub fn ask(
+        running: &mut Option<Self>,
+        line: &str,
+        message: &[u8],
+        due: Instant,
+    ) -> io::Result<Vec<u8>> {
+        let answer = match running.as_ref().map(|it| it.answer(message, due)) {
             None | Some(Err(RecvTimeoutError::Disconnected)) => {
-                running.insert(Self::start(line)?).answer(message)
+                running.insert(Self::start(line)?).answer(message, due)
             }
             Some(answer) => answer,
         };
@@ -85,9 +90,10 @@ impl Resident {
         Ok(Self { child, questions, answers })
     }
 
-    fn answer(&self, message: &[u8]) -> Result<Vec<u8>, RecvTimeoutError> {
+    fn answer(&self, message: &[u8], due: Instant) -> Result<Vec<u8>, RecvTimeoutError> {
         _ = self.questions.send(hex::encode(message) + "\n");
-        Ok(hex::decode(self.answers.recv_timeout(COMMAND_TIMEOUT)?).unwrap_or_default())
+        let left = due.saturating_duration_since(Instant::now());
+        Ok(hex::decode(self.answers.recv_timeout(left)?).unwrap_or_default())
     }
 }
 

@@ -174,9 +174,12 @@ async fn gather_signatures(
         _ => return Err(Problem::invalid("give both `details` and `salt`, or neither")),
     };
     let own = payer.wallet(Some(order.sender())).map_err(Problem::invalid)?;
+    let began = std::time::Instant::now();
     let signed =
         match payer.parties((own, &action, order.memo()), sealed).map_err(Problem::invalid)? {
-            (Some(circle), _) => circle.gather(order).await,
+            (Some(circle), _) => {
+                circle.gather(order, &mut payer.places(own, &action, began).await).await
+            }
             (None, _) => Ok(order),
         };
     let signed = async {
@@ -185,7 +188,7 @@ async fn gather_signatures(
         let legs = action.terms().map_or_else(|| action.legs(), |it| it.legs.clone());
         let payees = legs.iter().map(|it| it.to).filter(|&to| legs.iter().all(|it| it.from != to));
         for keys in Vec::from_iter(payees.filter_map(|it| payer.wallets.get(&it).cloned())) {
-            order = keys.cosign(order).await?;
+            order = keys.cosign(order, began).await?;
         }
         Ok(order)
     };

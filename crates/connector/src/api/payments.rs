@@ -8,6 +8,7 @@ use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use futures_util::future::join_all;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidewater_api::json;
 use tidewater_client::{Answer, NotInLog, SavedHandovers};
@@ -39,6 +40,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Payer>> {
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+#[schema(as = PaymentRequest)]
 pub(super) struct NewPayment {
     /// The wallet that pays. You may leave it out if the connector has only one.
     #[schema(value_type = Option<String>, nullable = false)]
@@ -211,11 +213,18 @@ async fn pay_batch(
         let instruction = payment.instruction(&payer, key, |legs| Action::Pay { legs });
         instructions.push(instruction.await.map_err(of_item)?);
     }
-    let (mut started, began) = (Vec::new(), Instant::now());
-    for (instruction, extras) in instructions {
-        started.push(payer.start_with(instruction, extras, began).await);
-    }
-    Ok(Json(join_all(started).await))
+    // Each wallet's items wait only for that wallet's signer.
+    let (payer, began) = (&payer, Instant::now());
+    let by_wallet = instructions.into_iter().enumerate().into_group_map_by(|it| it.1.0.wallet);
+    let starting = by_wallet.into_values().map(|items| async move {
+        let mut started = Vec::new();
+        for (index, (instruction, extras)) in items {
+            started.push((index, payer.start_with(instruction, extras, began).await));
+        }
+        started
+    });
+    let started = join_all(starting).await.into_iter().flatten().sorted_by_key(|it| it.0);
+    Ok(Json(join_all(started.map(|it| it.1)).await))
 }
 
 #[derive(Deserialize, ToSchema)]

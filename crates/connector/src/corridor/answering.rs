@@ -1,10 +1,11 @@
 //! Answers other firms' proposals. All that the bank is told of an order is read from the bytes that would be signed.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::{Value, json};
 use tidewater_protocol::{Action, Timestamp, Transfer, WalletId};
 
+use super::asking::PATIENCE;
 use super::proposal::{Proposal, SignedProposal, is_signed};
 use super::{Decision, Directory, Firm, MAX_BYTES, Sealed, Subject, Tags};
 use crate::keys::Keys;
@@ -31,6 +32,7 @@ impl Payer {
         signature: &str,
     ) -> Result<Decision, Unanswered> {
         use Unanswered::{Invalid, Stranger, Unavailable};
+        let began = Instant::now();
         let served = self.exchange.as_ref().and_then(|it| Some((it, it.webhook.as_ref()?)));
         let (exchange, webhook) = served.ok_or(Stranger("it takes no proposals".into()))?;
         let proposal: Proposal =
@@ -88,7 +90,11 @@ impl Payer {
         let decision = answer.map_err(|it| Unavailable(format!("the proposal webhook: {it}")))?;
         let order = match order.filter(|_| decision.accept) {
             Some(it) => {
-                Some(keys.clone().cosign(it).await.map_err(|it| Unavailable(it.to_string()))?)
+                // The other half of the caller's time is for the signature, or that would be made in vain.
+                let patience = PATIENCE.saturating_sub(began.elapsed()) / 2;
+                let unavailable = |it: Failure| Unavailable(it.to_string());
+                let _share = keys.share(caller.wallet, patience).await.map_err(unavailable)?;
+                Some(keys.cosign(it, began).await.map_err(unavailable)?)
             }
             None => None,
         };

@@ -2,21 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::try_join_all;
-use tidewater_protocol::{Action, Ed25519Signature, Signatory, Transfer, TransferId, WalletId};
+use tidewater_protocol::{
+    Action, Ed25519Signature, Leg, Signatory, Transfer, TransferId, WalletId,
+};
 use tokio::time::timeout;
 
 use super::proposal::{Proposal, SignedProposal, is_signed};
 use super::{
     Decision, Directory, Exchange, Firm, MAX_BYTES, Refusal, SIGNATURE, Sealed, Subject, Tags,
 };
-use crate::keys::Keys;
+use crate::keys::{Keys, Places};
 use crate::{Failure, Payer, outgoing};
 
 /// How long a firm and its bank may take, and how long a call may wait for its turn. An order lives for 30 s by default.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
 /// One of this connector's firms, and the others that a matter concerns.
 pub(crate) struct Circle {
@@ -26,6 +28,16 @@ pub(crate) struct Circle {
     keys: Arc<Keys>,
     others: BTreeSet<WalletId>,
     sealed: Option<Sealed>,
+}
+
+/// A proposal that is ready to be sent.
+struct Call {
+    body: Vec<u8>,
+    signature: [u8; 64],
+}
+
+fn no_answer(firm: &Firm, why: impl std::fmt::Display) -> Failure {
+    Failure::Silent(format!("there is no answer from {}: {why}", firm.bic.0))
 }
 
 impl Payer {
@@ -47,6 +59,12 @@ impl Payer {
         let others = BTreeSet::from_iter(named.filter(is_other));
         let is_needed = directory.owner(own).is_some() && !others.is_empty();
         is_needed.then_some(Circle { exchange, directory, own, keys, others, sealed })
+    }
+
+    /// Whether another of the connector's wallets, which is in these legs, signs them.
+    pub(crate) fn is_party(&self, wallet: WalletId, legs: &[Leg]) -> bool {
+        legs.iter().any(|it| it.from == wallet)
+            || self.exchange.iter().any(|it| it.directory().owner(wallet).is_some())
     }
 
     /// Who must be asked about an order of `own`, and who signs it besides: the connector's other wallets
@@ -72,10 +90,8 @@ impl Payer {
         for wallet in named {
             let is_debited = legs.iter().any(|it| it.from == wallet);
             let firm = circle.iter().flat_map(Circle::others).find(|it| it.wallet == wallet);
-            let is_listed =
-                || self.exchange.iter().any(|it| it.directory().owner(wallet).is_some());
             let keys = match (self.wallets.get(&wallet), firm) {
-                (Some(keys), _) if is_debited || is_listed() => {
+                (Some(keys), _) if self.is_party(wallet, legs) => {
                     keys.signers.iter().map(|it| it.id()).collect()
                 }
                 (None, Some(firm)) => firm.keys.clone(),
@@ -98,9 +114,15 @@ impl Circle {
     }
 
     /// The order with the other firms' signatures, once all have accepted it.
-    pub async fn gather(&self, order: Transfer) -> Result<Transfer, Failure> {
-        let signatures_of = async |firm: &Firm| {
-            let decision = self.ask(firm, Subject::unsigned(&order)).await?;
+    pub async fn gather(&self, order: Transfer, places: &mut Places) -> Result<Transfer, Failure> {
+        let mut calls = Vec::new();
+        for firm in self.others() {
+            calls.push(self.sign(firm, Subject::unsigned(&order), places.began()?).await?);
+        }
+        // A silent firm must not hold up the payments to others.
+        places.release();
+        let signatures_of = async |(firm, call): (&Firm, Call)| {
+            let decision = self.send(firm, call).await?;
             if !decision.accept {
                 let (code, by) = (decision.reason.unwrap_or_default(), decision.refused_by);
                 return Err(Failure::Refused(Refusal { code, by }));
@@ -115,44 +137,65 @@ impl Circle {
             let fault = || format!("{} has not signed with the keys that are listed", firm.bic.0);
             all.collect::<Option<Vec<_>>>().ok_or_else(|| Failure::Silent(fault()))
         };
-        let asked = Vec::from_iter(self.others().map(signatures_of));
+        let asked = Vec::from_iter(self.others().zip(calls).map(signatures_of));
         let signatures = try_join_all(asked).await?.concat();
         let add = |it: Transfer, (key, signature)| it.with_signature(key, &signature);
         Ok(signatures.into_iter().try_fold(order, add).expect("the keys are listed"))
     }
 
     pub async fn tell_of_hold(&self, id: TransferId) -> Result<(), Failure> {
-        let told = Vec::from_iter(self.others().map(|firm| self.ask(firm, Subject::Held(id))));
+        let tell = async |firm: &Firm| {
+            self.send(firm, self.sign(firm, Subject::Held(id), Instant::now()).await?).await
+        };
+        let told = Vec::from_iter(self.others().map(tell));
         let fault = |why| Failure::Silent(format!("the hold {id} is placed, but {why}"));
         try_join_all(told).await.map(drop).map_err(fault)
     }
 
-    /// A refusal names the firm, and has a reason.
+    /// A question that is no order. All such share one turn at an outside signer.
     pub async fn ask(&self, firm: &Firm, subject: Subject) -> Result<Decision, Failure> {
+        let share = self.keys.share(self.own, PATIENCE).await?;
+        let call = self.sign(firm, subject, Instant::now()).await?;
+        drop(share);
+        self.send(firm, call).await
+    }
+
+    /// The firm's time begins only now, so it does not pay for this connector's signer. A refusal names the
+    /// firm, and has a reason.
+    async fn send(&self, firm: &Firm, call: Call) -> Result<Decision, Failure> {
         // Under one timeout, a long queue would leave each call too little time, and all would fail.
         let answer = match timeout(PATIENCE, firm.calls.acquire()).await {
-            Ok(_place) => timeout(PATIENCE, self.call(firm, subject)).await.or(Err("it is silent")),
+            Ok(_place) => timeout(PATIENCE, self.call(firm, call)).await.or(Err("it is silent")),
             Err(_) => Err("it is busy with this connector's other calls"),
         };
         let answer = answer.unwrap_or_else(|why| Err(why.into()));
-        let fault = |why| Failure::Silent(format!("there is no answer from {}: {why}", firm.bic.0));
-        let mut decision = answer.map_err(fault)?;
+        let mut decision = answer.map_err(|why| no_answer(firm, why))?;
         decision.refused_by = (!decision.accept).then(|| firm.bic.clone());
         decision.reason = (!decision.accept).then(|| decision.reason.unwrap_or_default());
         Ok(decision)
     }
 
-    async fn call(&self, firm: &Firm, subject: Subject) -> Result<Decision, outgoing::Failure> {
-        self.directory.check_current()?;
+    async fn sign(&self, firm: &Firm, subject: Subject, began: Instant) -> Result<Call, Failure> {
+        self.directory.check_current().map_err(|why| no_answer(firm, why))?;
         let own = self.directory.owner(self.own).expect("a circle's own firm is listed");
         let (from, to, time) = (own.bic.clone(), firm.bic.clone(), SystemTime::now().into());
         let sealed = self.sealed.clone();
-        let body = serde_json::to_vec(&Proposal { from, to, time, subject, sealed })?;
+        let body = serde_json::to_vec(&Proposal { from, to, time, subject, sealed });
+        let body = body.map_err(|why| no_answer(firm, why))?;
         let listed = self.keys.signers.iter().filter(|it| own.keys.contains(&it.id()));
-        let signer = listed.min_by_key(|it| it.is_outside()).cloned();
-        let signer = signer.ok_or("this connector has none of its own firm's listed keys")?;
+        let signer = listed.min_by_key(|it| it.is_outside());
+        let why = "this connector has none of its own firm's listed keys";
+        let signer = signer.ok_or_else(|| no_answer(firm, why))?;
         let message = SignedProposal::message_of(&body, self.exchange.network);
-        let signature = self.keys.clone().with(move |_| signer.signature(&message)).await?;
+        let signature = self.keys.with(signer, began, move |it| it.signature(&message)).await?;
+        Ok(Call { body, signature })
+    }
+
+    async fn call(
+        &self,
+        firm: &Firm,
+        Call { body, signature }: Call,
+    ) -> Result<Decision, outgoing::Failure> {
         let request = self.exchange.http.post_json(firm.url.parse()?);
         let request = request.header(SIGNATURE, hex::encode(signature)).body(body);
         let response = request.send().await.map_err(outgoing::causes)?;

@@ -116,6 +116,7 @@ impl Payer {
         original: TransferId,
         order: &Order,
         sending: &Sending<'_>,
+        began: std::time::Instant,
     ) -> Result<OutboxAnswer, Failure> {
         let credit = self.credit(original, &order.action).await?;
         let age = self.client.now().await.since(credit.time);
@@ -135,8 +136,9 @@ impl Payer {
                 } else if !credit.has_room(&earlier, credit.refund_by(&order.action.legs())) {
                     return Err(Failure::Refused(Refusal { code: Code("AM09".into()), by: None }));
                 }
+                let places = self.places(credit.wallet, &order.action, began).await;
                 match self
-                    .pay(&Order { claims: vec![claim], ..order.clone() }, sending, Vec::new())
+                    .pay(&Order { claims: vec![claim], ..order.clone() }, sending, places)
                     .await?
                 {
                     open @ OutboxAnswer::Open(..) => last = Some((claim.key, open)),

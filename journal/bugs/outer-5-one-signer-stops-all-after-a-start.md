@@ -1,0 +1,13 @@
+# outer-5: after a start, one wallet's signer stopped all wallets
+
+**Found** by a test with stand-ins for outside programs.
+
+**How it showed.** Under private reads, one wallet's HSM was away while the connector started. No wallet paid for ten minutes.
+
+**Cause.** Every payment of a group reads all of its wallets' books, and that wallet had no pass. Its signer was asked again only after ten minutes.
+
+**Fix.** The outbox keeps the last pass of each such wallet, readable by its owner alone. A signer that has failed is asked again after 2 s, and the pause doubles up to ten minutes. Paying without that book was no option, since it may hold the key.
+
+**Tests.** `a_signer_that_is_away_at_the_start_stops_no_other_wallet_under_private_reads`.
+
+**Cost.** A pass that reads one wallet for up to 48 hours lies on disk, beside the copy of that wallet's book. With an empty folder, or after 48 hours, all wallets still wait for the signer.
