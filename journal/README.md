@@ -188,6 +188,7 @@ Read these twelve first. Each is listed again under its subject.
 - [A signer outside the validator's disk](signer.md)
 - [A review of the signer](review-of-the-signer.md)
 - [Accepting a loss](accepting-a-loss.md)
+- [One block ends an accepted loss](the-loss-block.md)
 - [No look-up without witnesses](witnesses.md)
 - [Who can take part](who-can-take-part.md)
 - [Three clocks: uptime, the date and the ledger's time](three-clocks.md)

@@ -24,13 +24,13 @@ Most had one of three causes:
 
 - We first kept the signer's last vote in the mark's file. But the steps for a lost handover delete that file. An old test then failed: a left-out member's second lost handover was dated after the new loss block, and the true members took it, since a handover's signatures do not name the one before. The time now has a file of its own, and a greeting also refuses a handover that counts fewer losses.
 - We meant to end an acceptance at the first handover that counts a loss. A backup can bring an earlier loss's handover back, so it must also be dated after the acceptance. That is the one date left. If it errs, there is a second loss block.
-- We wanted to delete the rules for an epoch that goes on after a loss. Networks below version 6 still need them, and so do folders in which an earlier release has accepted a loss. They stay.
+- We wanted to delete the rules for an epoch that goes on after a loss. Networks below version 6 still need them, and so do folders in which an earlier release has accepted a loss. They stay. Only the bar on claims has gone, since no batch is ordered before the new epoch.
 
 **Costs,** on a shared machine with four validators.
 
 - Payments resumed 1 s after the last member had started, and 5 s after the snapshots in the quickest recovery.
-- The ledger's time is then ahead by `max_deadline_ahead_ms` and 8 s: 68 s with the defaults. It takes twice that to come back, and rate caps are halved meanwhile. Holds end that much earlier.
+- The ledger's time is then ahead by `max_deadline_ahead_ms` and 8 s: 68 s with the defaults. It takes twice that to come back, and rate caps are halved meanwhile.
 - The handover raises the version to 8. Earlier Rust clients cannot read it, and every member must run this release.
 - The signer writes 40 bytes once a second, without a sync.
 
-**Not done.** The simulator has no fault that accepts a loss. The rule is tested in ordering's scripted networks, which run in virtual time, and on whole nodes. The model checker is unchanged, since no rule from S0 to S3 is.
+**Not done.** In the simulator, members accept a loss only while one of them has the whole log, since its checks know no undone receipt. Its nine plans held for 40 seeds each. Losses that undo payments are tested on whole nodes. The model checker is unchanged, since no rule from S0 to S3 is.

@@ -266,6 +266,10 @@ impl<'a> Injector<'a> {
     }
 
     fn replace_disk(&mut self, strike: &Strike, validator: u16) -> Result<()> {
+        anyhow::ensure!(
+            strike.fault.mark != Some(tidewater_scenario::MarkFate::Accepted),
+            "only the simulator accepts a loss"
+        );
         let disk = self.layout.data_folder(validator.into());
         let before = files::allocated_bytes(&disk);
         fs::remove_dir_all(&disk)?;

@@ -69,6 +69,7 @@ pub struct Judge<'a> {
     last_block: (Height, Timestamp),
     signature_share: (u64, u64),
     has_real_signatures: bool,
+    has_accepted_loss: bool,
     findings: Findings,
 }
 
@@ -110,6 +111,7 @@ impl<'a> Judge<'a> {
             last_block: Default::default(),
             signature_share: (0, 1),
             has_real_signatures: false,
+            has_accepted_loss: record.has_accepted_loss,
             findings: acked_but_not_found(record),
         }
     }
@@ -273,6 +275,9 @@ impl<'a> Judge<'a> {
     fn close_blocks_below(&mut self, height: Height) {
         while let Some(handover) = self.handovers.pop_if(|it| it.last.height < height) {
             self.check_balances_below(handover.last.height);
+            if self.has_accepted_loss {
+                self.replay.allow_loss_block(&handover);
+            }
             if !self.replay.hand_over(&handover) {
                 let epoch = handover.epoch;
                 self.findings.add(

@@ -9,6 +9,8 @@ use tidewater_protocol::{
 /// What clients sent, got back, and asked honest validators afterwards.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
+    /// Whether members have accepted a loss, so that an empty block may end an epoch (G15).
+    pub has_accepted_loss: bool,
     /// In any order. A transfer that got several answers may appear once for each.
     pub submissions: Vec<Submission>,
     /// What honest validators said about transfers, once they had caught up.

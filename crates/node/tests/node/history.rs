@@ -56,6 +56,40 @@ fn wiped_and_given_a_snapshot() -> (Testnet, Transfer) {
     (testnet, early)
 }
 
+#[test]
+fn s11_after_a_loss_the_members_go_on_from_one_that_lacks_older_history() {
+    let (mut testnet, _) = wiped_and_given_a_snapshot();
+    testnet.start(
+        3,
+        editing(|action, _, _| {
+            if let Action::Send { to, message: Message::History(_) } = action {
+                *to = Recipients::Some(Vec::new());
+            }
+        }),
+    );
+    let held = crate::losses::pay(&testnet, 3);
+    let last = testnet.pay(3, &held).unwrap().entry().position;
+    // Several cuts, so that it has a seal of its own.
+    (0..20).for_each(|_| _ = crate::losses::pay(&testnet, 3));
+    testnet.nodes.fill_with(|| None);
+    (0..3).for_each(|index| testnet.wipe(index));
+    for config in &testnet.configs {
+        let genesis = testnet.genesis.hash();
+        tidewater_node::accept_loss_and_drop_incomplete(config, genesis, &[], true).unwrap();
+    }
+    (0..4).for_each(|index| testnet.start(index, Hooks::default()));
+    for index in 0..3 {
+        let patience = async { tokio::time::sleep(std::time::Duration::from_secs(60)).await };
+        let ending = testnet.nodes[index].take().unwrap().run_until(patience);
+        assert!(matches!(ending, Err(NodeError::Restart)), "{ending:?}");
+        testnet.configs[index].snapshots.join_lead_s = u32::MAX;
+        testnet.start(index, Hooks::default());
+    }
+    testnet.wait_for_handover(0, 1);
+    let next = crate::losses::pay(&testnet, 0);
+    assert!(testnet.pay(0, &next).unwrap().entry().position > last);
+}
+
 /// A machine that never hears the disk thread's count of blocks to refill.
 struct Uncounted(Box<dyn Machine>);
 

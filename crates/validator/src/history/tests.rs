@@ -94,6 +94,7 @@ impl Script {
                 }
             }
             Action::Write(Write::Join(description)) => self.written.push(description),
+            Action::Send { message: Message::Seal(_), .. } if self.joiner.is_after_loss => {}
             other => panic!("unexpected {other:?}"),
         }
     }
@@ -181,6 +182,18 @@ fn s11_after_a_loss_one_voucher_is_enough_if_a_seal_names_its_checkpoint() {
     assert_eq!(script.written, []);
     script.joiner.sealed = Some(description(&network).manifest.offer().manifest);
     script.run_for(30).assert_joined(&network);
+}
+
+/// The one member with that checkpoint has joined from it, and has no seal yet.
+#[test]
+fn s11_after_a_loss_the_members_go_on_from_one_that_has_only_just_joined() {
+    let network = TestNetwork::new(4);
+    let mut script = Script::new(&network, [honest(&network), silent(), silent()]);
+    script.joiner.is_after_loss = true;
+    let written = script.run_for(30).written;
+    tidewater_testkit::expect_failure("salvage-8", "it stands still", || {
+        assert!(!written.is_empty(), "it stands still");
+    });
 }
 
 #[test]

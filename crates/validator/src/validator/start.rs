@@ -146,7 +146,6 @@ fn for_dissemination(restored: &Restored) -> dissemination::Restored {
         executed: executed.collect(),
         executed_at: restored.executed_timestamp,
         controller: restored.carryover.controller,
-        has_accepted_loss: restored.has_accepted_loss,
     }
 }
 

@@ -196,6 +196,14 @@ impl Replay {
         self.governance.is_handover_due(now)
     }
 
+    /// Takes the handover's word that its block is a loss block, if that is empty. Only a header shows it.
+    pub fn allow_loss_block(&mut self, claimed: &Handover) {
+        let losses = self.governance.configuration().accepted_losses();
+        if claimed.last.entry_count == 0 && claimed.configuration.accepted_losses() > losses {
+            self.governance.begin_loss_block();
+        }
+    }
+
     /// Ends the epoch, and says whether the log so far leads to this very handover.
     pub fn hand_over(&mut self, claimed: &Handover) -> bool {
         self.pass_time(claimed.last.timestamp);

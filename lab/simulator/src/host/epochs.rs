@@ -14,6 +14,7 @@ use tidewater_validator::{
     Action, Event, HandoverMessage, Input, Message, Restored, Validator, Write,
 };
 
+use super::signer::Acceptance;
 use crate::event::HostId;
 use crate::roster::{Roster, number_of};
 use crate::scenario::Step;
@@ -46,6 +47,18 @@ impl Seat {
             half,
         };
         Self { id, roster, kit, epochs: epochs.clone(), declared_at: Uptime(0) }
+    }
+
+    /// Tells a validator of its operator's acceptance, if that still awaits its loss block.
+    pub fn with_acceptance(&self, restored: Restored, acceptance: Option<Acceptance>) -> Restored {
+        let (committee, me) = (&self.roster.committee, self.kit.signer.index());
+        match acceptance.filter(|it| it.losses >= committee.configuration().accepted_losses()) {
+            Some(Acceptance { voted_until, .. }) => {
+                let roll_call = committee.members().filter(|&it| it != me).collect();
+                Restored { roll_call, has_accepted_loss: true, voted_until, ..restored }
+            }
+            None => restored,
+        }
     }
 
     pub fn validator(

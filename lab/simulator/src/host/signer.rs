@@ -10,8 +10,18 @@ use tidewater_validator::{Mark, Unsigned};
 /// Within one data centre, and with the time to sign.
 const ROUND_TRIP: Duration = Duration::from_micros(500);
 
+/// A loss that a host's operator has accepted (S14).
+#[derive(Clone, Copy)]
+pub struct Acceptance {
+    /// How many losses had been counted then. It holds until there is one more.
+    pub losses: u64,
+    /// The timestamp of the signer's last vote.
+    pub voted_until: Timestamp,
+}
+
 #[derive(Default)]
 pub struct HostSigner {
+    acceptance: Cell<Option<Acceptance>>,
     mark: Cell<Mark>,
     /// The furthest that it has signed. No fault makes the simulator forget it.
     signed: Cell<(Epoch, Reach)>,
@@ -25,6 +35,17 @@ impl HostSigner {
     /// What a fault does.
     pub fn set_mark(&self, mark: Mark) {
         self.mark.set(mark);
+    }
+
+    pub fn acceptance(&self) -> Option<Acceptance> {
+        self.acceptance.get()
+    }
+
+    /// Leaves a mark that says that nothing was signed. `newest` is the network's committee.
+    pub fn accept_loss(&self, newest: &Committee) {
+        let losses = newest.configuration().accepted_losses();
+        let voted_until = self.mark.take().voted_until();
+        self.acceptance.set(Some(Acceptance { losses, voted_until }));
     }
 
     /// When the answer to a request comes.

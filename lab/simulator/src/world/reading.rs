@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_checker::{Log, Lookup, Promise, RECOVERY_LIMIT, judge};
 use tidewater_protocol::Position;
 use tidewater_replica::Reader;
+use tidewater_scenario::MarkFate;
 
 use super::{Load, STEP, World};
 use crate::event::HostId;
@@ -32,6 +33,8 @@ impl World<'_> {
             }
             judged_receipt_count = late_receipt_count;
             let mut record = load.clients.record();
+            let mut faults = self.around.scenario.faults.faults.iter();
+            record.has_accepted_loss = faults.any(|it| it.mark == Some(MarkFate::Accepted));
             self.await_execution(record.acked_length(), load);
             let logs = self.read_back(REPAIR_LIMIT, &mut lookups, load);
             record.lookups.extend(&lookups);
