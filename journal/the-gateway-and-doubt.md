@@ -32,3 +32,15 @@ So is the rejection of a transaction with no id at all. Its note has only the am
 `DoubtsTest` pays five transactions, one for each kind of ids. It changes each of 16 fields in up to six ways, and each pair of fields, and keeps the over 4,000 copies that still share a key or an alias, or are damaged.
 None may be rejected, and no money may move: with a book and from before it, and again with an empty folder and a moved wallet.
 A copy that has lost its key and has another sound amount, or has only other ids, is a new payment. Nothing can tell it from one.
+
+## Cost
+
+Seconds for a whole run, on three cores of a shared and very busy machine that also ran four validators. The builds ran in turn, three times, and every answer was checked.
+The new build has the new outbox too, so this does not show the gateway's change by itself. It shows no slowdown beyond the noise.
+
+| message | a2ceeff6 | now |
+|---|---|---|
+| one payment | 2.8, 2.1, 1.6 | 2.2, 2.0, 2.0 |
+| 5,000 payments, each with three ids | 6.5, 5.5, 5.2 | 3.4, 3.9, 3.9 |
+| their repeat | 5.9, 6.1, 4.5 | 4.8, 3.7, 3.0 |
+| 1,000 rejections | 3.7, 4.6, 3.7 | 4.7, 3.4, 2.9 |

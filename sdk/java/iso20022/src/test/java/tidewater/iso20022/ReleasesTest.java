@@ -6,15 +6,21 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import com.prowidesoftware.swift.model.mx.MxPacs00200110;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewater.Amount;
 import tidewater.ExpectedFailure;
+import tidewater.Genesis;
 import tidewater.Localnet;
 import tidewater.Order;
 import tidewater.Outbox;
@@ -23,12 +29,26 @@ import tidewater.Wallet;
 
 /** What each release's outbox and gateway have answered is answered again. See scripts/compatibility/make-gateway-samples. */
 class ReleasesTest extends GatewayFixture {
+  private static final String SALT = "replace this with 32 random characters";
   /** With these, and the money that the test mints, everything that was rejected could be paid. */
-  private static final String WILLING = "17.05\nsalt = replace this with 32 random characters\nbank.NEWBMXMM = localnet/wallets/maria.key\noutbox = ";
+  private static final String WILLING = "17.05\nsalt = " + SALT + "\nbank.NEWBMXMM = localnet/wallets/maria.key\noutbox = ";
+
+  /** Keeps other tests off the sample's ports, where {@link Localnet#ofSample} does not. */
+  private DatagramSocket ports;
 
   /** Each test starts a stored network. */
   @Override
   protected void start() {}
+
+  @AfterEach
+  @Override
+  protected void stop() {
+    try {
+      super.stop();
+    } finally {
+      Optional.ofNullable(ports).ifPresent(DatagramSocket::close);
+    }
+  }
 
   @ParameterizedTest
   @CsvSource({"eaedd3b, 6400", "0ee91255, 6420", "b1e7e849, 6440", "5a038357, 6460", "a2ceeff6, 6480"})
@@ -84,16 +104,16 @@ class ReleasesTest extends GatewayFixture {
     ExpectedFailure.expectFailure("swift-9", "is paid", () -> assertNotEquals(List.of("ACSC NARR"), statuses, "what got AM05 is paid"));
   }
 
-  /** The second order is as a gateway of that release makes it, from a folder of its own. */
+  /** The late orders are as a gateway of that release makes them, from a folder of its own. */
   @Test
   void aGatewayOfTheFirstReleasesThatStillPaysHasItsTwinsHeld() throws Exception {
     open("0ee91255", 6420);
-    String settings = WILLING + "new\nsalt = s";
+    String settings = WILLING + "gateway";
     for (String invoice : List.of("FIRST", "SECOND")) {
-      assertEquals(List.of("ACSC NARR"), run(settings, List.of(withIds("BEFORE-" + invoice, "").replace("25.00", "1.00"))));
+      assertEquals(List.of("ACSC NARR"), run(settings, List.of(withIds("BEFORE-" + invoice, ""))));
       Instruction late = Instruction.of(parts(List.of(withIds(invoice, uetr()))).get(0));
       Order order = client.order(alice, network.wallet("maria").address(), cents(25_00)).withReference(Reference.of(late.uetr()));
-      assertTrue(client.submit(order.withMemo(new Memo("s").of(late)).signedBy(alice.signer())).isApplied());
+      assertTrue(client.submit(order.withMemo(new Memo(SALT).of(late)).signedBy(alice.signer())).isApplied());
       assertEquals(List.of("PDNG NARR", "PDNG NARR"), run(settings, List.of(withIds("FIRST", ""), withIds(invoice, "<TxId>1</TxId>"))));
     }
   }
@@ -105,14 +125,31 @@ class ReleasesTest extends GatewayFixture {
     bob = network.wallet("bob");
   }
 
+  /** The loss comes before this release starts them, since that raises the protocol version by a handover. */
   private void loseAllThatA2ceeff6Paid() throws Exception {
-    open("a2ceeff6", 6480);
-    for (int validator = 0; validator < 4; validator++) {
-      network.signal("KILL", validator);
-      Files.move(folder.resolve("localnet/validator-" + validator + "/archive"), folder.resolve("lost-archive-" + validator));
+    command("tar", "--no-same-owner", "-xf", Localnet.ROOT.resolve("samples/old/a2ceeff6-gateway.tar.xz").toString());
+    while (ports == null) {
+      try {
+        ports = new DatagramSocket(6480, InetAddress.getByName("127.0.0.1"));
+      } catch (BindException taken) {
+        Thread.sleep(500);
+      }
     }
-    network.acceptLoss();
+    String genesis = Genesis.load(folder.resolve("localnet/genesis.json")).hash().toString();
+    for (int index = 0; index < 4; index++) {
+      String validator = "localnet/validator-" + index;
+      command("rm", "-r", validator + "/data", validator + "/archive");
+      command(Localnet.BINARY, "signer", "give-up-mark", "--dir", "localnet/signer-" + index);
+      command(Localnet.BINARY, "accept-loss", "--config", validator + "/node.toml", "--newest-handover", genesis);
+    }
+    network = new Localnet(folder);
     client = network.client();
+  }
+
+  private void command(String... words) throws Exception {
+    Process process = new ProcessBuilder(words).directory(folder.toFile()).redirectErrorStream(true).start();
+    String said = new String(process.getInputStream().readAllBytes());
+    assertEquals(0, process.waitFor(), said);
   }
 
   private List<String> oldTransactions() throws Exception {
