@@ -16,7 +16,7 @@ EARLY = codes(wrong_key=1, approval_required=1, no_account=1, stale_book=1, dupl
 def keys_are_used_once(judge: Judge) -> Iterator[str]:
     """No claim is entered once its wallet has used that key, however long before."""
     used: set[tuple[bytes, bytes]] = set()
-    for (position, _, _, code, _), transfer in zip(judge.log, judge.transfers, strict=True):
+    for (position, _, _, code, *_), transfer in zip(judge.log, judge.transfers, strict=True):
         is_kept = transfer.claims and transfer.kind in (PAY, HOLD) and code % 32 not in EARLY
         if code == 0 or is_kept:
             judge.seen["claims entered"] += len(transfer.claims)

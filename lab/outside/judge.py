@@ -34,9 +34,10 @@ VERIFIED = {}
 
 
 def compact(record):
-    """A log record as its position, height, time, outcome and bytes."""
+    """A log record as its position, height, time, outcome, bytes and date."""
     fields = [record[it] for it in ["position", "height", "timestamp"]]
-    return [*fields, outcome_code(record["outcome"]), record["transfer"]["bytes"]]
+    date = record.get("date", record["timestamp"])
+    return [*fields, outcome_code(record["outcome"]), record["transfer"]["bytes"], date]
 
 
 def digest_of(log):
@@ -156,7 +157,7 @@ class Judge:
         replay, wrong = Replay(self.events["genesis"][0]["opening"], self.network), []
         starts, entered = [0] + [it + 1 for it in self.last_heights], 0
         for entry, transfer in zip(self.log, self.transfers, strict=True):
-            position, height, now, code, _ = entry
+            position, height, now, code, _, date = entry
             while entered < len(starts) and starts[entered] <= height:
                 resets = [it for it in self.events["reset"] if it["epoch"] == entered]
                 began = self.chain[entered - 1]["statement"]["last"]["timestamp"] if entered else 0
@@ -166,7 +167,7 @@ class Judge:
                 continue
             if any(it[2] not in replay.currencies for it in transfer.legs()):
                 wrong.append(f"position {position} names a currency that its epoch lacks")
-            elif code not in (allowed := replay.execute(position, height, now, transfer)):
+            elif code not in (allowed := replay.execute(position, height, now, date, transfer)):
                 wrong.append(f"position {position} has outcome {code}, and should have {allowed}")
         return replay, wrong
 
@@ -227,7 +228,7 @@ class Judge:
             tries[it["reference"].encode().ljust(16, b"\0")].append((it["sent"], end))
         # A connector repeats paid references. Its order has a deadline of its own, and must lose.
         asked = {it["key"]: it["sent"] for it in reversed(self.events["key"])}
-        for (position, _, time, code, _), transfer in zip(self.log, self.transfers, strict=True):
+        for (position, _, time, code, *_), transfer in zip(self.log, self.transfers, strict=True):
             paid[transfer.reference] += code == 0
             if time > transfer.deadline:
                 yield f"position {position} took effect after its deadline"
@@ -337,7 +338,7 @@ class Judge:
     def honest_money(self):
         """P7: only valid, signed orders are in the log, with the outcomes that the rules give."""
         sent = {it["bytes"]: it["is_valid"] for it in self.events["signed"]}
-        for (position, _, _, code, data), transfer in zip(self.log, self.transfers, strict=True):
+        for (position, _, _, code, data, _), transfer in zip(self.log, self.transfers, strict=True):
             kind = KINDS[transfer.kind]
             if transfer.kind == formats.PAY and len(transfer.action) > 1:
                 kind = "payments of several legs"

@@ -32,11 +32,6 @@ def dates_are_true(judge: Judge) -> Iterator[str]:
     dated = [(it, block, signed.get(entry["id"], 0)) for it, entry, block in judge.receipts[0]]
     # A confirmed balance may be 20 s old.
     latest = (it for it in judge.honest("balance") if "height=" not in it["path"])
-    # A balance has its block's date. So a false one shows until the first payment after the clocks
-    # are set right, which P6 bounds.
-    set_right = judge.events["stable"][-1]["time"]
-    first = min(block["height"] for _, block, signing in dated if signing > set_right)
-    latest = (it for it in latest if it["time"] < set_right or it["body"]["height"] >= first)
     dated += [(it, it["body"], it["sent"] - 20 * 10**6) for it in latest]
     for event, answer, earliest in dated:
         date = date_of(answer)

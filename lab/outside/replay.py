@@ -37,8 +37,9 @@ class Replay(State):
             counts = {"sequence": count, "recovery_sequence": count}
             self.put(issuer, replace(self.get(issuer), **keys, **counts))
 
-    def execute(self, position, height, now, transfer):
+    def execute(self, position, height, now, date, transfer):
         self.height, self.now = height, now
+        self.time_of_holds = date if self.version >= 8 else now
         order = Spending(self, self.books, position, transfer)
         if rule := {CHANGE: self.change, FREEZE: self.freeze}.get(transfer.kind):
             failures = rule(transfer.signers, transfer.action, order.check_books)

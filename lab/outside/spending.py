@@ -159,7 +159,7 @@ class Spending:
             or self.check_books()
         ):
             return failures
-        if terms and terms.expiry < state.now:
+        if terms and terms.expiry < state.time_of_holds:
             return codes(hold_expired=True)
         for index, leg in enumerate(self.legs):
             source, target = leg[:2]
@@ -213,7 +213,7 @@ class Spending:
         if not state.is_open(name, state.height) or state.holds[name].terms != terms:
             return codes(no_hold=True)
         hold, paid = state.holds[name], amounts or [0] * len(self.legs)
-        is_over = terms.expiry < state.now
+        is_over = terms.expiry < state.time_of_holds
         if failures := codes(hold_expired=amounts) if is_over else self.charge_resolver(hold, paid):
             return failures
         if amounts and self.transfer.claim_count() is not None:

@@ -57,7 +57,7 @@ def codes(leg: int = 0, **reasons: object) -> list[int]:
 
 class State:
     def __init__(self) -> None:
-        self.height = self.now = 0
+        self.height = self.now = self.time_of_holds = 0
         self.version = self.limit = self.honoured_until = self.max_opened = 0
         self.parameters: dict[str, int] = {}
         self.currencies: dict[str, tuple[bytes, int]] = {}  # the issuer and the reserve

@@ -125,6 +125,12 @@ pub enum ReadError {
     /// A statement was asked for a period that cannot have one.
     #[error("the period begins after its end, or in the future")]
     EmptyPeriod,
+    /// More payments can still fall into the period that a statement was asked for.
+    #[error(
+        "the period has not ended: the ledger has only reached {}. Ask again later, or give no end",
+        .0.rfc3339()
+    )]
+    PeriodNotOver(tidewater_protocol::Timestamp),
     /// The id is not that of an applied transfer that placed a hold.
     #[error("no hold {0} has been placed on this network")]
     NoHold(TransferId),

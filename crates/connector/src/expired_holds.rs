@@ -76,7 +76,10 @@ impl OpenHolds {
     }
 
     async fn release(&mut self, payer: &Arc<Payer>) -> Result<(), FeedError> {
-        let now = payer.client.now().await;
+        // Validators whose clocks are ahead must not make it end a hold early.
+        let own = Timestamp::from(std::time::SystemTime::now());
+        let is_dated = payer.client.network().committee().configuration().rules().dated_holds;
+        let now = if is_dated { own } else { payer.client.now().await };
         let due = self.holds.iter().filter(|it| it.1.1 < now).map(|it| *it.0);
         for ids in Vec::from_iter(due).chunks(MAX_SOUGHT) {
             let mut started = Vec::new();

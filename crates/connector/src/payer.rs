@@ -352,7 +352,7 @@ impl Payer {
         }
         let mut order = self.order(instruction).await;
         if let (Action::Hold { terms }, Some(life)) = (&mut order.action, life) {
-            terms.expiry = hold_life::expiry(self.client.now().await, life);
+            terms.expiry = hold_life::expiry(self.client.now_for_holds().await, life);
         }
         let parties = self.parties((wallet, &order.action, &order.memo), sealed);
         let circle = parties.map(|(circle, signers)| {

@@ -102,6 +102,7 @@ impl Ledger {
         self.recent.push(RecentBlock {
             height,
             timestamp,
+            date: block.date(),
             parent,
             undo_log,
             governance_before,
@@ -153,7 +154,7 @@ impl Ledger {
     /// Gives the next position to an instruction whose id has just been claimed for it.
     #[inline]
     fn apply_one(&mut self, instruction: &Instruction, guesses: &[Guess]) -> Line {
-        let RecentBlock { timestamp, undo_log, .. } =
+        let RecentBlock { timestamp, date, undo_log, .. } =
             self.recent.newest().expect("a block has begun");
         let body = instruction.body.decoded();
         undo_log.begin_entry();
@@ -166,6 +167,7 @@ impl Ledger {
             governance: &mut self.governance,
             undo_log,
             timestamp: *timestamp,
+            date: *date,
             parties: instruction.parties.as_chunks().0,
             guesses: guesses.as_chunks().0,
         };

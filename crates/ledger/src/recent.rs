@@ -13,6 +13,7 @@ use crate::undo_log::UndoLog;
 pub(crate) struct RecentBlock {
     pub height: Height,
     pub timestamp: Timestamp,
+    pub date: Timestamp,
     pub parent: BlockResults,
     pub undo_log: UndoLog,
     /// As the parent left it. Few blocks change it, so nearly all share one.

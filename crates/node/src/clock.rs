@@ -61,6 +61,12 @@ impl Clock {
         timekeeper.fault()
     }
 
+    pub(crate) fn is_newest_post_dated(&self) -> bool {
+        let mut timekeeper = self.timekeeper();
+        timekeeper.read(read(&self.sources));
+        timekeeper.is_newest_post_dated()
+    }
+
     pub(crate) fn timekeeper(&self) -> MutexGuard<'_, Timekeeper> {
         self.timekeeper.lock()
     }

@@ -49,6 +49,11 @@ impl Dating {
             && (date > self.parent_date || self.is_parent_ahead_by(LIARS_REACH))
     }
 
+    /// Whether the parent's date is false, but too little for the child's to go back from it.
+    pub fn is_held_ahead(&self) -> bool {
+        self.is_parent_ahead_by(1) && !self.is_parent_ahead_by(LIARS_REACH + 1)
+    }
+
     fn lead(&self) -> Duration {
         self.now.ledger.since(self.now.date)
     }
@@ -96,6 +101,15 @@ mod tests {
         }
         assert!(!accepts(-100, None) && !accepts(-60_000, Some(at(-2_001))));
         assert!(!accepts(60_000, Some(at(60_000) + INSTANT)));
+    }
+
+    #[test]
+    fn t2_a_leader_holds_payments_back_for_just_as_long_as_its_date_would_be_false() {
+        for lead_ms in (0..15_000).step_by(250).chain([HOUR_MS]) {
+            let leader = dating(0, lead_ms, lead_ms - 1);
+            let date = leader.choose(at(lead_ms)).unwrap_or(at(lead_ms));
+            assert_eq!(leader.is_held_ahead(), date > at(2_000), "{lead_ms}");
+        }
     }
 
     #[test]

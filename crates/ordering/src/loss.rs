@@ -51,7 +51,7 @@ impl Acceptances {
 
 impl View {
     /// How far the ledger's time may have come in the lost blocks, if this validator has accepted a
-    /// loss. That time stands still in an outage if it is ahead, so its lead is added to the date.
+    /// loss. That time may still be ahead after an outage, so its lead is added to the date.
     pub fn claim_of_lost_time(&self) -> Option<Timestamp> {
         let (voted_until, kept) = (self.acceptances.own?, self.safety.certified());
         let by_lead = self.clocks.date + kept.timestamp.since(kept.date());

@@ -153,9 +153,10 @@ impl View {
         !block.batches().is_empty() && self.clocks.wall.since(block.date()) > way.clamp(least, most)
     }
 
-    /// L2: whether our own date is new enough for a block with batches (V5). Empty blocks go on.
+    /// L2: whether a block with batches would be dated neither back (V5) nor ahead (T2). Empty blocks go on.
     pub fn may_order(&self) -> bool {
-        self.clocks.wall.since(self.clocks.date) <= self.committee.parameters().clock_tolerance()
+        let dating = self.dating(&self.safety.certified());
+        self.clocks.wall.since(self.clocks.date) <= dating.tolerance && !dating.is_held_ahead()
     }
 
     /// V2: nobody votes for a block that is dated too far ahead of its own clock.

@@ -55,6 +55,8 @@ pub struct Rules {
     pub counted_losses: bool,
     /// A seizure without claims uses up its issuer's reference too (B4).
     pub entered_seizures: bool,
+    /// A hold expires by the block's date, which is true again once the clocks are (E25).
+    pub dated_holds: bool,
 }
 
 impl Rules {
@@ -87,6 +89,7 @@ impl Rules {
 
             counted_losses: version >= 8,
             entered_seizures: version >= 8,
+            dated_holds: version >= 8,
         }
     }
 }

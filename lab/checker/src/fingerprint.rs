@@ -23,7 +23,7 @@ pub struct Fingerprint {
 impl Fingerprint {
     /// Takes in the next entries.
     pub fn read(&mut self, entries: &[Entry]) {
-        for Entry { position, height, timestamp, transfer, outcome } in entries {
+        for Entry { position, height, timestamp, transfer, outcome, .. } in entries {
             if std::mem::replace(&mut self.height, *height) != *height {
                 self.end_block();
             }

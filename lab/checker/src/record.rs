@@ -80,6 +80,8 @@ pub struct Entry {
     pub height: Height,
     /// The timestamp of its block.
     pub timestamp: Timestamp,
+    /// That block's date, if it differs.
+    pub date: Option<Timestamp>,
     /// The transfer's own bytes.
     pub transfer: Transfer,
     /// What it is said to have done.

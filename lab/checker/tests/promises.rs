@@ -45,8 +45,14 @@ impl Run {
 
     fn commit(&mut self, height: u64, transfer: Transfer, outcome: Outcome) {
         let position = Position(self.logs[0].len() as u64);
-        let entry =
-            Entry { position, height: Height(height), timestamp: at(height), transfer, outcome };
+        let entry = Entry {
+            position,
+            height: Height(height),
+            timestamp: at(height),
+            date: None,
+            transfer,
+            outcome,
+        };
         self.logs.iter_mut().for_each(|log| log.push(entry.clone()));
     }
 

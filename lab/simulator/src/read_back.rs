@@ -140,13 +140,13 @@ impl ReadBack {
                 let results = receipt.results.statement;
                 let ending = believe(receipt, transfer.id(), self.validator, world);
                 let Some(Ending::Settled { position, outcome }) = ending else { return };
-                let (height, timestamp) = (results.height, results.timestamp);
+                let (height, timestamp, date) = (results.height, results.timestamp, results.date);
                 if transfers.len() == self.entries.len() {
                     transfers.push(transfer.clone());
                 }
                 let known = &transfers[self.entries.len()];
                 let transfer = if *known == transfer { known.clone() } else { transfer };
-                self.entries.push(Entry { position, height, timestamp, transfer, outcome });
+                self.entries.push(Entry { position, height, timestamp, date, transfer, outcome });
                 if position.next() == results.next_position() {
                     self.whole_length = self.entries.len();
                 }

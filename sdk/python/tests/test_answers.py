@@ -1,6 +1,7 @@
 """Runs the table of answers in sdk/once.json, which sdk/once.md explains."""
 
 import json
+import time
 from dataclasses import replace
 from hashlib import sha256
 from types import SimpleNamespace
@@ -64,7 +65,7 @@ def order_of(given):
     )
 
 
-def use_of(number, given):
+def use_of(number, given, date_us=0):
     order, book = (
         replace(order_of(given), deadline_us=NOW_US + number),
         wallet(given.get("book", "alice")),
@@ -74,7 +75,7 @@ def use_of(number, given):
         claim = Claim(signers.index(Party(book, book)), bytes(20), KEY)
         order = replace(order, signers=signers, claims=(claim,))
     is_applied = given.get("outcome", "applied") == "applied" and given.get("do") != "veto"
-    record = Record(order.signed_by(), SimpleNamespace(applied=is_applied))
+    record = Record(order.signed_by(), SimpleNamespace(applied=is_applied, date_us=date_us))
     is_carried = given.get("where") == "carried"
     return Use(book, record.transfer.id, None if given.get("undone") else record, is_carried)
 
@@ -96,3 +97,11 @@ def test_an_order_with_a_list_for_a_tuple_is_a_repeat(kind):
     action = replace(order.action, **{field: list(getattr(order.action, field))})
     uses = [use_of(0, {"do": kind})]
     assert final_answer(KEY, [wallet("alice")], replace(order, action=action), uses).is_repeat
+
+
+def test_a_hold_is_repeated_with_the_same_life_although_the_ledgers_time_has_jumped():
+    uses = [use_of(0, {"do": "hold"}, date_us=time.time_ns() // 1000 - 7200 * 10**6)]
+    for life_s, is_repeat in (3600, True), (7200, False):
+        order = order_of({"do": "hold", "life_s": 7200 + life_s})
+        order = replace(order, deadline_us=NOW_US + 10**12)
+        assert final_answer(KEY, [wallet("alice")], order, uses).is_repeat == is_repeat

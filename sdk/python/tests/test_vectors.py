@@ -132,6 +132,8 @@ def test_a_period_is_several_stretches_of_the_log_once_dates_have_gone_back() ->
     following = with_misdated(of, balance.date_us + 1, end_us, end_us)
     assert [it["position"] for it in json.loads(following.to_json())["back_dated"]] == [2]
     assert "back-dated" in following.to_csv()
+    moment = with_misdated(of, *[balance.date_us + 1] * 3)
+    assert [it["booked_late"] for it in json.loads(moment.to_json())["back_dated"]] == [True]
     in_the_future = replace(balance, timestamp_us=2**60)
     assert Statement.of(usd, in_the_future, [], 0, 2**59).until_us <= time.time_ns() // 1000
 

@@ -90,7 +90,8 @@ pub struct Statement {
     /// The first moment: 2027-01-31 in UTC, or 2027-01-31T00:00:00-06:00 [default: genesis].
     #[arg(long, value_name = "DATE", value_parser = dates::parse)]
     since: Option<Timestamp>,
-    /// The first moment that is left out. For January, give 1 February [default: now].
+    /// The first moment that is left out. For January, give 1 February. It must have come
+    /// [default: now].
     #[arg(long, value_name = "DATE", value_parser = dates::parse)]
     until: Option<Timestamp>,
     /// Print CSV instead of text.

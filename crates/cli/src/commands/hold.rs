@@ -45,8 +45,8 @@ impl Conditions {
             files::create(path, secret.as_bytes(), files::PRIVATE)?;
         }
         let lock = read_secret(self.secret.as_deref())?.map(|it| it.lock()).or(self.lock);
-        let now = client.confirmed_now().await.map_err(tidewater_client::OutboxError::from)?;
-        let expiry = tidewater_client::hold_life::expiry(now, life);
+        client.confirmed_now().await.map_err(tidewater_client::OutboxError::from)?;
+        let expiry = tidewater_client::hold_life::expiry(client.now_for_holds().await, life);
         Ok(Some(HoldTerms { legs: legs.to_vec(), resolver, expiry, lock }))
     }
 }

@@ -70,6 +70,7 @@ impl HoldStatus {
         let ending = if status.open { Ok(None) } else { client.hold_ending(&hold, party).await };
         let is_hidden = matches!(ending, Err(ReadError::Forbidden(_) | ReadError::NotAParty(_)));
         let ending = if is_hidden { None } else { ending? };
+        let is_expired = status.timestamp > hold.terms.expiry && client.has_expired(&hold).await?;
         let (state, remark) = match ending.as_ref().map(|record| record.transfer.action()) {
             Some(Ok(Action::Settle { .. })) => ("settled", ""),
             Some(_) => ("released", ""),
@@ -77,7 +78,7 @@ impl HoldStatus {
                 ("ended", "; to learn how, give a payer's or a payee's key with --as")
             }
             None if !status.open => ("ended", ", and paid this payee nothing"),
-            None if status.timestamp > hold.terms.expiry => ("expired", ": anyone may release it"),
+            None if is_expired => ("expired", ": anyone may release it"),
             None => ("open", ""),
         };
         let committee = client.network().committee();

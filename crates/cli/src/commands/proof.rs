@@ -189,8 +189,13 @@ pub fn show(
             let (wallet, currency, amount) = (it.wallet, it.rules.currency, it.decimal(it.closing));
             let at = it.period.end.rfc3339();
             let text = format!("{wallet} had {amount} {currency} at {at}, apart from any holds");
-            let value = json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount, "held": null });
-            (value, text + "; `balance --holds` shows those")
+            let mut value = json!({ "wallet": wallet, "currency": currency, "at": at, "balance": amount, "held": null });
+            let mut text = text + "; `balance --holds` shows those";
+            if !it.back_dated.is_empty() {
+                value["back_dated"] = json!(it)["back_dated"].take();
+                text += "\nIt counts payments that were dated by clocks that were set back. An earlier proof may lack them.";
+            }
+            (value, text)
         }
         Proven::Balance { wallet, currency, amount, held, at, .. } => {
             let at = at.rfc3339();

@@ -68,8 +68,9 @@ impl Terms {
         if let Some(lifetime) = self.valid_for {
             let most = humantime::format_duration(limit);
             ensure!(lifetime <= limit, "--valid-for can be at most {most} on this network");
-            order.deadline = client.now().await + lifetime
-                - self.began.map_or(Duration::ZERO, |it| it.elapsed());
+            let began =
+                std::time::SystemTime::now() - self.began.map_or(Duration::ZERO, |it| it.elapsed());
+            order.deadline = client.deadline_at((began + lifetime).into()).await;
         }
         order.memo = self.memo.clone().map_or(order.memo, String::into_bytes);
         check(&unsigned(&order)?, client)?;

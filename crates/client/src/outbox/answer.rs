@@ -86,6 +86,7 @@ pub(super) struct Unkept {
 impl Outbox {
     /// There is none without candidates.
     pub(super) fn choose(&self, question: &Question, candidates: Vec<Candidate>) -> Option<Unkept> {
+        let now = tidewater_protocol::Timestamp::from(std::time::SystemTime::now());
         let uses = Vec::from_iter(candidates.iter().map(|it| Use {
             wallet: it.wallet.id,
             settled: match &it.used {
@@ -93,6 +94,10 @@ impl Outbox {
                 Used::Undone(_) => None,
             },
             is_carried: it.is_carried,
+            age: match &it.used {
+                Used::Settled(_, receipt) => now.since(receipt.results.statement.date()),
+                Used::Undone(_) => Default::default(),
+            },
         }));
         let choice = choose(question, &uses, self.has_exact_lives)?;
         Some(Unkept { choice, candidates })

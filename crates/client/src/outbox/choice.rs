@@ -1,6 +1,8 @@
 //! Chooses what answers for a key, and says what that means (O1 to O3 in sdk/once.md). It does no I/O,
 //! and is tested against the table in sdk/once.json.
 
+use std::time::Duration;
+
 use tidewater_protocol::{
     Action, Currency, Order, Outcome, Reference, Timestamp, Transfer, WalletId,
 };
@@ -71,6 +73,8 @@ pub(super) struct Use<'a> {
     pub settled: Option<(&'a Transfer, Outcome)>,
     /// Whether a note carries it, or an earlier release has stored it.
     pub is_carried: bool,
+    /// The time since its date.
+    pub age: Duration,
 }
 
 /// What the uses of a key come to.
@@ -92,8 +96,11 @@ pub(super) fn choose(question: &Question, uses: &[Use], exact_lives: bool) -> Op
     let order = question.order.filter(|it| it.action != Action::Note || !says_no(&it.memo));
     let repeats = |it: &Use, derived| {
         it.settled.zip(order).is_some_and(|((sent, _), order)| {
+            // Deadlines go by the ledger's time, so they do not always show how much later a repeat is.
+            let is_same =
+                |deadline| has_contents(sent, order.action.clone(), deadline, &order.memo, derived);
             sent.reference() == question.key
-                && has_contents(sent, order.action.clone(), order.deadline, &order.memo, derived)
+                && (is_same(order.deadline) || is_same(sent.deadline() + it.age))
                 && (!exact_lives || hold_life::is_repeat(order, sent))
         })
     };
@@ -206,10 +213,11 @@ pub(super) fn has_contents(
     let legs = match (&mut action, &first_action) {
         (Action::Pay { legs }, Action::Pay { legs: firsts }) => Some((legs, firsts)),
         (Action::Hold { terms }, Action::Hold { terms: firsts }) => {
-            let [life, first_life] =
-                [terms.expiry.since(deadline), firsts.expiry.since(first.deadline())];
+            let later = deadline.since(first.deadline());
+            let same_life = firsts.expiry + later - first.deadline().since(deadline);
             // A repeat's expiry may be off by as much as an order lives.
-            if terms.expiry.gap(firsts.expiry).min(life.abs_diff(first_life)) <= BEYOND_ANY_LIFETIME
+            if terms.expiry.gap(firsts.expiry).min(terms.expiry.gap(same_life))
+                <= BEYOND_ANY_LIFETIME
             {
                 terms.expiry = firsts.expiry;
             }

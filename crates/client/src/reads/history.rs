@@ -107,6 +107,7 @@ impl From<DebitCount> for End {
 
 impl Client {
     /// Every movement of an account from `since` to just before `until`, proven complete up to a block.
+    /// It fails if `until` has not come. Without that, it ends at the newest block.
     pub async fn statement(
         &self,
         wallet: WalletId,
@@ -142,11 +143,8 @@ impl Client {
         let until = until.unwrap_or(Timestamp::NEVER);
         let Period { mut kept, opening, closing } =
             self.period((wallet, currency), since, until, Vec::push).await?;
-        let since = since.unwrap_or(Timestamp(0));
         kept.reverse();
-        let is_asked = |time| (since..until).contains(&time);
-        let is_shown = |it: &&mut LogRecord| is_asked(it.date()) || is_asked(it.timestamp);
-        let shown = Vec::from_iter(kept.iter_mut().filter(is_shown));
+        let shown = Vec::from_iter(kept.iter_mut().filter(|it| it.date() < until));
         self.add_holds(shown).await?;
         Ok(StatementEvidence { opening, closing, records: kept })
     }
@@ -159,20 +157,28 @@ impl Client {
         until: Timestamp,
         keep: impl Fn(&mut K, LogRecord) + Copy,
     ) -> Result<Period<K>, ReadError> {
-        self.await_block_after(since).await;
+        let given_end = Some(until).filter(|&it| it != Timestamp::NEVER);
+        self.await_block_after(given_end.or(since)).await;
         let latest = self.confirmed_balance(wallet, currency).await?.into_inner();
         let since = since.unwrap_or(Timestamp(0));
         let (proven, mut end) = (proven_until(&latest.statement), End::from(latest.statement));
         if since > until.min(proven) {
             return Err(ReadError::EmptyPeriod);
         }
+        let check_end = |closing: &Balance| match proven_until(closing) {
+            proven if given_end > Some(proven) => Err(ReadError::PeriodNotOver(proven)),
+            _ => Ok(()),
+        };
+        check_end(&latest.statement)?;
         if until < proven && end.closing.count > PAGE_RECORDS as u64 {
             let height = confirm_closing_height(&self.directory().roster(), currency, until).await;
             end.earlier = height.ok().filter(|&height| height < end.closing.height);
         }
         let Reading { kept, opening, closing, .. } =
             self.reading(Start::Since(since), end, keep).await?;
-        Ok(Period { kept, opening, closing: closing.unwrap_or(latest) })
+        let closing = closing.unwrap_or(latest);
+        check_end(&closing.statement)?;
+        Ok(Period { kept, opening, closing })
     }
 
     /// What `keep` takes of each record, oldest first.

@@ -39,7 +39,7 @@ pub struct AccountStatement {
     /// Final already and asked for, but dated after the period because a clock was wrong. The
     /// statement that covers their dates will have them as lines.
     pub post_dated: Vec<StatementLine>,
-    /// Made in the period by the ledger's time, but dated before it because clocks were set back. They
+    /// Made since the period began by the ledger's time, but dated before it because clocks were set back. They
     /// count in `opening`, and a statement of their dates that was made before them lacks them.
     pub back_dated: Vec<StatementLine>,
 }
@@ -146,7 +146,7 @@ impl AccountStatement {
         let end = asked.end.min(proven_until(&latest).max(asked.start));
         let of = |period| Self::new(rules, latest, records, period);
         let mut back_dated = of(Timestamp(0)..asked.start).lines;
-        back_dated.retain(|it| (asked.start..end).contains(&it.record.timestamp));
+        back_dated.retain(|it| it.record.timestamp >= asked.start);
         Self { post_dated: of(end..asked.end).lines, back_dated, ..of(asked.start..end) }
     }
 
@@ -170,6 +170,7 @@ impl AccountStatement {
         let text = csv
             .open(self, !self.back_dated.is_empty())
             .and_then(|()| csv.add(self))
+            .and_then(|()| csv.note_post_dated(self))
             .and_then(|()| csv.close(self));
         String::from_utf8(text.expect("it writes to memory")).expect("it is text")
     }
@@ -227,6 +228,15 @@ impl<W: Write> Csv<W> {
 
     pub fn add(&mut self, part: &AccountStatement) -> io::Result<()> {
         part.rows(&part.lines).try_for_each(|row| self.write(row))
+    }
+
+    /// Such a row has no position and no amount, so that an importer books it only in its own period.
+    pub fn note_post_dated(&mut self, part: &AccountStatement) -> io::Result<()> {
+        part.rows(&part.post_dated).try_for_each(|row| {
+            let memo = format!("post-dated movement of {} outside the closing balance", row.amount);
+            let (amount, balance) = Default::default();
+            self.write(Row { position: None, amount, balance, memo, ..row })
+        })
     }
 
     pub fn close(mut self, it: &AccountStatement) -> io::Result<W> {

@@ -102,9 +102,13 @@ impl Client {
             AccountStatement::closed(rules, closing.statement, records, period)
         };
         let mut whole = of(&[], since.unwrap_or(Timestamp(0))..until);
-        let (mut has_late, mut has_back_dated) = (false, false);
+        let (mut has_late, mut has_back_dated, mut has_post_dated) = (false, false, false);
+        let after = whole.period.end..until;
+        let is_post_dated = |it: &LogRecord| after.contains(&it.date());
         for records in spool.read() {
-            let part = of(&records?, whole.period.clone());
+            let records = records?;
+            let part = of(&records, whole.period.clone());
+            has_post_dated |= records.iter().any(is_post_dated);
             whole.opening += part.opening - i128::from(closing.statement.amount);
             has_late |= part.lines.iter().any(|it| part.is_booked_late(it));
             has_back_dated |= !part.back_dated.is_empty();
@@ -123,6 +127,13 @@ impl Client {
             part.lines.iter_mut().for_each(|it| it.balance += shift);
             whole.closing = part.closing + shift;
             csv.add(&part)?;
+        }
+        for records in spool.read().take_while(|_| has_post_dated) {
+            let mut records = records?;
+            records.retain(is_post_dated);
+            self.add_holds(Vec::from_iter(&mut records)).await?;
+            let part = AccountStatement::new(rules, closing.statement, &records, after.clone());
+            csv.note_post_dated(&AccountStatement { post_dated: part.lines, ..whole.clone() })?;
         }
         Ok(csv.close(&whole)?.flush()?)
     }

@@ -6,10 +6,11 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use tidewater_protocol::Timestamp;
+use tidewater_protocol::{Balance, Timestamp};
 
+use crate::reads::statement::proven_until;
 use crate::reads::waits::{LEAST_GAP, POLL_INTERVAL, REFRESH_INTERVAL};
-use crate::{Client, ReadError};
+use crate::{Client, Hold, ReadError};
 
 /// The ledger may be this far ahead when every clock is as good as it needs to be.
 pub(crate) const HARMLESS_LEAD: Duration = Duration::from_secs(1);
@@ -22,6 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) struct LedgerClock {
     /// A block time that f+1 members have signed, and when we got it.
     signed: Mutex<Option<(Timestamp, Instant)>>,
+    /// How far that time was ahead of its block's date.
+    signed_lead: Mutex<Duration>,
     /// The greatest lead that has been suggested since the last reading.
     hinted_lead: Mutex<Duration>,
     /// When the last reading ended. Held during the next.
@@ -34,7 +37,7 @@ impl LedgerClock {
         self.guess(Duration::MAX)
     }
 
-    /// The ledger's time stands still during an outage. A deadline that is too early only expires,
+    /// The ledger's time stands still in a long outage. A deadline that is too early only expires,
     /// but one that is too late keeps a signed payment alive.
     fn for_a_deadline(&self) -> Timestamp {
         self.guess(REFRESH_INTERVAL)
@@ -44,6 +47,11 @@ impl LedgerClock {
         let signed = *self.signed.lock();
         let ledgers = signed.map(|(time, got_at)| time + most_added.min(got_at.elapsed() / 2));
         ledgers.unwrap_or_default().max(SystemTime::now().into())
+    }
+
+    fn note(&self, block: &Balance) {
+        *self.signed_lead.lock() = block.timestamp.since(block.date());
+        *self.signed.lock() = Some((block.timestamp, Instant::now()));
     }
 
     /// One validator says that the ledger has come this far. That is only a reason to ask. So is an
@@ -67,13 +75,13 @@ impl Client {
         let mut read_at = clock.read_at.lock().await;
         let lead = *clock.hinted_lead.lock();
         if lead > HARMLESS_LEAD && read_at.is_none_or(|at| at.elapsed() >= LEAST_GAP) {
-            let (began, mut signed) = (Instant::now(), Box::pin(self.block_time()).await);
+            let (began, mut signed) = (Instant::now(), Box::pin(self.latest_block()).await);
             while signed.is_none() && lead > GRAVE_LEAD && began.elapsed() < PATIENCE {
                 tokio::time::sleep(LEAST_GAP / 4).await;
-                signed = Box::pin(self.block_time()).await;
+                signed = Box::pin(self.latest_block()).await;
             }
-            if let Some(time) = signed {
-                *clock.signed.lock() = Some((time, Instant::now()));
+            if let Some(block) = signed {
+                clock.note(&block);
             }
             *clock.hinted_lead.lock() = Duration::ZERO;
             *read_at = Some(Instant::now());
@@ -81,13 +89,47 @@ impl Client {
         clock.for_a_deadline()
     }
 
-    /// As [`Self::now`], for a hold's expiry, which no outbox corrects. It fails unless f+1 validators have
-    /// signed a time for this client, since this machine's clock may be slow.
+    /// The deadline of an order that must take no effect after `cut_off` by this machine's clock. While
+    /// the ledger's time is ahead, that runs at half speed (K7).
+    pub async fn deadline_at(&self, cut_off: Timestamp) -> Timestamp {
+        let now = self.now().await;
+        let left = cut_off.since(SystemTime::now().into());
+        if left.is_zero() { cut_off } else { cut_off.max(now + left / 2) }
+    }
+
+    /// The latest deadline for which to sign a stranger's order, so that it binds for no longer in real time
+    /// than the network allows while the clocks are right. Two clients' readings may differ by a tolerance.
+    pub async fn furthest_deadline(&self) -> Timestamp {
+        let (now, committee) = (self.now().await, self.network().committee());
+        let in_real_time =
+            self.deadline_at(committee.latest_deadline(SystemTime::now().into())).await;
+        committee.latest_deadline(now).min(in_real_time + committee.parameters().clock_tolerance())
+    }
+
+    /// The time from which to count a hold's expiry. That is the date, or in an old protocol version the
+    /// ledger's time (E25).
+    pub async fn now_for_holds(&self) -> Timestamp {
+        let (now, own) = (self.now().await, Timestamp::from(SystemTime::now()));
+        if !self.network().committee().configuration().rules().dated_holds {
+            return now;
+        }
+        own.max(now - *self.network().clock.signed_lead.lock())
+    }
+
+    /// Whether the hold's expiry has passed, by a block that f+1 validators sign.
+    pub async fn has_expired(&self, hold: &Hold) -> Result<bool, ReadError> {
+        let block = Box::pin(self.latest_block()).await.ok_or(ReadError::Unconfirmed)?;
+        let is_dated = self.network().committee().configuration().rules().dated_holds;
+        Ok(hold.terms.expiry < if is_dated { block.date() } else { block.timestamp })
+    }
+
+    /// As [`Self::now`], before a hold's expiry is chosen, which no outbox corrects. It fails unless f+1
+    /// validators have signed a time for this client, since this machine's clock may be slow.
     pub async fn confirmed_now(&self) -> Result<Timestamp, ReadError> {
-        let (signed, began) = (&self.network().clock.signed, Instant::now());
-        while signed.lock().is_none() {
-            match Box::pin(self.block_time()).await {
-                Some(time) => *signed.lock() = Some((time, Instant::now())),
+        let (clock, began) = (&self.network().clock, Instant::now());
+        while clock.signed.lock().is_none() {
+            match Box::pin(self.latest_block()).await {
+                Some(block) => clock.note(&block),
                 None if began.elapsed() >= self.directory().config.resolve_timeout => {
                     return Err(ReadError::Unconfirmed);
                 }
@@ -102,20 +144,20 @@ impl Client {
     pub(crate) async fn await_block_after(&self, moment: Option<Timestamp>) {
         let Some(moment) = moment else { return };
         while (moment..moment + PATIENCE).contains(&SystemTime::now().into())
-            && Box::pin(self.block_time()).await.is_some_and(|time| time < moment)
+            && Box::pin(self.latest_block()).await.is_some_and(|it| proven_until(&it) < moment)
         {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Any balance shows the time of its block.
-    async fn block_time(&self) -> Option<Timestamp> {
+    /// Any balance shows the times of its block.
+    async fn latest_block(&self) -> Option<Balance> {
         let any = *self.network().committee().configuration().currencies.first()?;
         let balance = self
             .confirmed_balance(tidewater_protocol::WalletId::NOBODY, any.currency)
             .await
             .ok()?;
-        Some(balance.statement.timestamp)
+        Some(balance.statement)
     }
 }
 

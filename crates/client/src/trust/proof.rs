@@ -219,7 +219,11 @@ impl Proof {
                 check_signed(&signed, (closing.height, closing.timestamp), epochs)?;
                 let records = movements.verify(&closing, &period, epochs)?;
                 let rules = rules_of(closing.currency, epochs)?;
-                Ok(Proven::Statement(AccountStatement::closed(rules, closing, &records, period)))
+                // A file does not say whether an end was asked for, so it shows all that is dated ahead.
+                let ahead = until.max(proven_until(&closing))..Timestamp::NEVER;
+                let post_dated = AccountStatement::new(rules, closing, &records, ahead).lines;
+                let statement = AccountStatement::closed(rules, closing, &records, period);
+                Ok(Proven::Statement(AccountStatement { post_dated, ..statement }))
             }
             Claim::Supply { closing: signed, movements } => {
                 let Supply(closing @ Balance { currency, .. }) = signed.statement;

@@ -61,7 +61,7 @@ async fn place_hold(
     let life = life.ok_or_else(|| {
         Problem::invalid("`expires_in` must be a time such as 4h, of at most 30d")
     })?;
-    let expiry = hold_life::expiry(payer.client.now().await, life);
+    let expiry = hold_life::expiry(payer.client.now_for_holds().await, life);
     let resolver = resolver.map(|it| parse_wallet(&payer, &it)).transpose()?;
     let (instruction, extras) = payment
         .instruction(&payer, Key::of(&headers)?, |legs| {

@@ -110,11 +110,12 @@ impl Payer {
     ) -> Result<(), String> {
         let is_own_key = |key| keys.signers.iter().any(|it| it.id() == key);
         let (now, committee) = (self.client.now().await, self.client.network().committee());
+        let furthest = self.client.furthest_deadline().await;
         let faults = [
             (order.network() != committee.network(), "is for another network"),
             (order.deadline() < now, "has expired"),
             // The caller could keep it until then, and choose whether to submit it.
-            (order.deadline() > committee.latest_deadline(now), "has a deadline too far ahead"),
+            (order.deadline() > furthest, "has a deadline too far ahead"),
             // Without a claim, its reference would be entered in the book of each wallet that it debits (B4).
             (order.claims().next().is_none(), "claims no key"),
             (order.claims().any(|it| it.0 == own), "would use up a key of this firm"),

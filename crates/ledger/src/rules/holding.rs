@@ -12,7 +12,7 @@ use crate::wallet_hash::WalletHash;
 impl Posting<'_> {
     /// E25.
     pub(super) fn place(&mut self, request: &Request, terms: &HoldTerms) -> Result<(), Failure> {
-        if terms.expiry < self.timestamp {
+        if self.has_expired(terms) {
             return Err((0, Rejection::HoldExpired));
         }
         let (mut held, mut makers) = (SmallVec::<[_; 2]>::new(), Makers::default());
@@ -39,6 +39,11 @@ impl Posting<'_> {
         })?;
         self.put(Hold::new(request.id, terms, request.memo, &held, makers));
         Ok(())
+    }
+
+    fn has_expired(&self, terms: &HoldTerms) -> bool {
+        let is_dated = self.governance.configuration().rules().dated_holds;
+        terms.expiry < if is_dated { self.date } else { self.timestamp }
     }
 
     /// Each leg takes a place in its currency's room, and the hold ties up a reserve for each place.
@@ -110,7 +115,7 @@ impl Posting<'_> {
         has_signed(wallet, control, signers).map_err(|reason| (0, reason))?;
         let hold = self.holds.get(&id).filter(|hold| hold.has_terms(terms, memo));
         let makers = hold.ok_or((0, Rejection::NoHold))?.makers;
-        if terms.expiry < self.timestamp {
+        if self.has_expired(terms) {
             return amounts.map_or(Ok(charges), |_| Err((0, Rejection::HoldExpired)));
         }
         if wallet != terms.resolver {

@@ -39,6 +39,8 @@ pub(crate) struct Posting<'a> {
     pub undo_log: &'a mut UndoLog,
     /// The block's.
     pub timestamp: Timestamp,
+    /// Likewise.
+    pub date: Timestamp,
     /// For each of the transfer's legs, the wallet that it debits and the one that it credits.
     pub parties: &'a [[WalletHash; 2]],
     /// Their accounts.

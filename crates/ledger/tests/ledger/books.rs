@@ -10,8 +10,8 @@ use tidewater_ledger::{
     Ledger, Line, Malformed, Progress, Writing,
 };
 use tidewater_protocol::{
-    Balance, BlockRef, Currency, Height, Order, Position, Reference, Settings, Transfer,
-    TransferOrder, codec,
+    Balance, Block, BlockHeader, BlockRef, Currency, Height, Order, Position, Reference, Settings,
+    Timestamp, Transfer, TransferOrder, codec,
 };
 use tidewater_testkit::{START, TestNetwork};
 
@@ -31,6 +31,8 @@ pub struct Books {
     pub runs: Vec<(Bucket, Vec<(Fingerprint, Position)>)>,
     /// What the latest block has added to books.
     pub pages: Vec<BookPage>,
+    /// The date of the next blocks, if the ledger's time is ahead.
+    pub date: Option<Timestamp>,
 }
 
 impl Books {
@@ -47,6 +49,7 @@ impl Books {
             rolled: None,
             runs: Vec::new(),
             pages: Vec::new(),
+            date: None,
         }
     }
 
@@ -76,7 +79,11 @@ impl Books {
         let timestamp = START + Duration::from_millis(at_ms);
         let batches: Vec<_> =
             batches.iter().map(|transfers| self.network.batch(0, timestamp, transfers)).collect();
-        let block = self.network.block(self.tip, timestamp, &batches);
+        let mut block = self.network.block(self.tip, timestamp, &batches);
+        if self.date.is_some() {
+            let header = BlockHeader { date: self.date, ..*block.header() };
+            block = Block::with_body(header, block.body().clone()).into();
+        }
         let first_position = self.ledger.tip().next_position();
         let (mut position, mut executed, mut all_lines) = (first_position, vec![], vec![]);
 

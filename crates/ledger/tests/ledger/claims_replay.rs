@@ -152,6 +152,7 @@ fn run(seed: u64) -> Vec<Entry> {
             position: entry.position,
             height,
             timestamp,
+            date: None,
             transfer,
             outcome: entry.outcome,
         }));

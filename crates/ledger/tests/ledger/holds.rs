@@ -113,6 +113,23 @@ fn e27_at_its_expiry_a_hold_is_still_the_resolvers_and_then_anyone_may_release_i
 }
 
 #[test]
+fn e26_a_hold_expires_by_its_date_while_the_ledgers_time_is_ahead() {
+    const AHEAD_MS: u64 = 10 * 24 * 3_600_000;
+    for (version, in_time) in [(7, Err((0, HoldExpired))), (8, Ok(()))] {
+        let mut books = Books::on(TestNetwork::new(4).founded_with_version(version));
+        let [first, second] = [(); 2]
+            .map(|()| books.hold(&[(ALICE, ALICE)], BOB, &[(ALICE, BOB, USD, 500)]).unwrap());
+        books.date = Some(START + Duration::from_millis(EXPIRY_MS));
+        assert_eq!(books.order_at(AHEAD_MS, &[(BOB, BOB)], settle(&first, &[500])), in_time);
+        let early = books.clone().order_at(AHEAD_MS + 1, &[(ALICE, ALICE)], release(&second));
+        assert_eq!(early.is_ok(), in_time.is_err());
+        books.date = Some(START + Duration::from_millis(EXPIRY_MS + 1));
+        let late = books.order_at(AHEAD_MS + 1, &[(BOB, BOB)], settle(&second, &[500]));
+        assert_eq!(late, Err((0, HoldExpired)));
+    }
+}
+
+#[test]
 fn e26_a_freeze_stops_all_of_an_exchange_but_not_its_release() {
     let (mut books, both) = (Books::new(), [(ALICE, ALICE), (PROVIDER, PROVIDER)]);
     let hold = books

@@ -24,6 +24,7 @@ fn run(seed: u64, genesis: &Books) -> (Books, Vec<Entry>, Record) {
             position: entry.position,
             height,
             timestamp,
+            date: None,
             transfer,
             outcome: entry.outcome,
         }));
@@ -209,6 +210,7 @@ fn run_with_treasurers(seed: u64, books: &mut Books) -> (Vec<Entry>, Record) {
                 position,
                 height: books.tip.height,
                 timestamp: now,
+                date: None,
                 transfer,
                 outcome,
             });

@@ -10,12 +10,15 @@ use crate::parts::Parts;
 
 /// Several round trips to a quorum, or a handover.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+/// How often a read looks whether a block has the true date again.
+const DATE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Succeeds once all that had been acked by `as_of` is executed here.
 pub(super) async fn confirm(parts: &Parts, as_of: Uptime) -> Result<(), Unavailable> {
     if !parts.queries.seems_current() {
         return Err(Unavailable::Behind);
     }
+    let as_of = in_time(truly_dated(parts, as_of)).await?;
     in_time(current(parts, as_of)).await
 }
 
@@ -32,7 +35,8 @@ pub(super) async fn covering_block(parts: &Parts) -> Result<Option<BlockHeader>,
     if !(parts.queries.hears_commits() && parts.queries.progress.borrow().is_member) {
         return Err(Unavailable::Behind);
     }
-    let (now, mut covered) = (parts.clock.now().uptime, parts.covered_as_of.subscribe());
+    let now = in_time(truly_dated(parts, parts.clock.now().uptime)).await?;
+    let mut covered = parts.covered_as_of.subscribe();
     in_time(async {
         tokio::select! {
             biased;
@@ -47,6 +51,15 @@ pub(super) async fn covering_block(parts: &Parts) -> Result<Option<BlockHeader>,
 pub(super) fn nobodys_balance(currency: Currency, block: &BlockHeader) -> Balance {
     let BlockHeader { height, timestamp, date, .. } = *block;
     Balance { wallet: WalletId::NOBODY, currency, amount: 0, count: 0, height, timestamp, date }
+}
+
+/// An answer has its block's date. So after the clocks are set back it is as of the next block (T2).
+async fn truly_dated(parts: &Parts, mut as_of: Uptime) -> Uptime {
+    while parts.clock.is_newest_post_dated() {
+        tokio::time::sleep(DATE_POLL_INTERVAL).await;
+        as_of = parts.clock.now().uptime;
+    }
+    as_of
 }
 
 async fn current(parts: &Parts, as_of: Uptime) {

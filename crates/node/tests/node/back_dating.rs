@@ -6,14 +6,14 @@ use std::time::{Duration, SystemTime};
 
 use tidewater_client::{AccountStatement, Client};
 use tidewater_node::Hooks;
-use tidewater_protocol::{Currency, Height};
+use tidewater_protocol::{Currency, Height, Timestamp};
 
 use crate::clocks::pay_with_sdk;
 use crate::harness::{Testnet, payer, wait_until};
 
 /// A statement; the block of a later payment that is dated in its period; and from after that, the
-/// statements of the same period and of the next.
-fn pay_into_a_proven_period() -> (AccountStatement, Height, [AccountStatement; 2]) {
+/// statements of the same period, of the next, and of the former's last moment.
+fn pay_into_a_proven_period() -> (AccountStatement, Height, [AccountStatement; 3]) {
     let (mut testnet, error_s) = (Testnet::write(1), Arc::new(AtomicU64::new(0)));
     let behind = error_s.clone();
     let wall_clock = Arc::new(move || SystemTime::now() - Duration::from_secs(behind.load(SeqCst)));
@@ -44,12 +44,20 @@ fn pay_into_a_proven_period() -> (AccountStatement, Height, [AccountStatement; 2
     let late = pay(&|date| date < end);
     error_s.store(0, SeqCst);
     pay(&|date| date > late.timestamp);
-    (first, late.height, [statement(None, Some(end)), statement(Some(end), None)])
+    (
+        first,
+        late.height,
+        [
+            statement(None, Some(end)),
+            statement(Some(end), None),
+            statement(Some(Timestamp(end.0 - 1)), Some(end)),
+        ],
+    )
 }
 
 #[test]
 fn t2_statements_that_follow_each_other_show_a_payment_that_was_dated_back() {
-    let (first, late, [again, next]) = pay_into_a_proven_period();
+    let (first, late, [again, next, _]) = pay_into_a_proven_period();
     assert!(first.height < late && late <= again.height);
     assert_eq!(next.back_dated.last().unwrap().record.height, late);
     let back_dated: i128 = next.back_dated.iter().map(|it| it.amount).sum();
@@ -58,8 +66,18 @@ fn t2_statements_that_follow_each_other_show_a_payment_that_was_dated_back() {
 }
 
 #[test]
+fn t2_a_proven_period_lists_what_has_changed_its_opening_balance() {
+    let (first, late, [.., moment]) = pay_into_a_proven_period();
+    assert_eq!(moment.back_dated.last().unwrap().record.height, late);
+    assert!(moment.back_dated.iter().all(|it| moment.is_booked_late(it)));
+    let back_dated: i128 = moment.back_dated.iter().map(|it| it.amount).sum();
+    assert_eq!(first.closing + back_dated, moment.closing);
+    assert!(moment.to_csv().contains("back-dated"));
+}
+
+#[test]
 fn t2_a_period_that_was_proven_gains_only_lines_that_are_marked_as_booked_late() {
-    let (first, late, [again, next]) = pay_into_a_proven_period();
+    let (first, late, [again, next, _]) = pay_into_a_proven_period();
     let lines = |statement: &AccountStatement| {
         serde_json::to_value(statement).unwrap()["lines"].as_array().unwrap().clone()
     };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
 
-use tidewater_client::{Client, Lookup, Reason, StatementQuery};
+use tidewater_client::{Client, Lookup, ReadError, Reason, StatementQuery};
 use tidewater_node::{Date, Hooks};
 use tidewater_protocol::{Currency, Receipt, Transfer, TransferOrder};
 
@@ -15,10 +15,10 @@ const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// A time server, which is right at first.
 #[derive(Clone, Default)]
-struct TimeServer(Arc<AtomicU64>);
+pub struct TimeServer(Arc<AtomicU64>);
 
 impl TimeServer {
-    fn set_ahead(&self, error: Duration) {
+    pub fn set_ahead(&self, error: Duration) {
         self.0.store(error.as_secs(), SeqCst);
     }
 
@@ -26,7 +26,7 @@ impl TimeServer {
         Duration::from_secs(self.0.load(SeqCst))
     }
 
-    fn hooks(&self) -> Hooks {
+    pub fn hooks(&self) -> Hooks {
         let server = self.clone();
         Hooks {
             wall_clock: Arc::new(move || SystemTime::now() + server.error()),
@@ -42,7 +42,7 @@ impl TimeServer {
 }
 
 /// Waits until a validator serves a client whose clock is `ahead`.
-fn wait_for_service(testnet: &Testnet, index: usize, ahead: Duration) {
+pub fn wait_for_service(testnet: &Testnet, index: usize, ahead: Duration) {
     testnet.wait_for_readiness(index, "ready");
     wait_until("a receipt", || {
         let deadline = now() + ahead + Duration::from_secs(30);
@@ -252,7 +252,11 @@ fn t2_receipts_balances_and_statements_have_the_true_date_once_the_clocks_are_ri
             async |it: &Client| it.statement(payer().id(), Currency::USD, since, until).await;
         testnet.with_client(read).unwrap()
     };
-    assert!(statement(None, Some(began + HOUR)).period.end <= now(), "that hour is not over");
+    assert!(statement(None, None).period.end <= now(), "no period is over by a false date");
+    let read = async |it: &Client| {
+        it.statement(payer().id(), Currency::USD, None, Some(began + HOUR)).await
+    };
+    assert!(matches!(testnet.with_client(read), Err(ReadError::PeriodNotOver(_))));
 
     server.set_ahead(Duration::ZERO);
     assert_ready_within_ten_seconds(&testnet);
@@ -270,7 +274,7 @@ fn t2_receipts_balances_and_statements_have_the_true_date_once_the_clocks_are_ri
         (None, paid_at, vec![&before], 0),
         (paid_at, Some(began + HOUR), vec![&after], 1),
     ] {
-        let statement = statement(since, until);
+        let statement = statement(since, until.filter(|&it| it < now()));
         assert!(statement.lines.iter().map(|it| &it.record.transfer).eq(expected.iter().copied()));
         assert_eq!(statement.opening, i128::from(FUNDS) - paid_before);
         assert_eq!(statement.closing, statement.opening - expected.len() as i128);

@@ -4,7 +4,7 @@
 //! - T2: the date is the system clock's, if a quorum shares it. It may go back, and is never after
 //!   the ledger's time.
 //! - T3: the ledger's time judges deadlines, so in blocks it never goes back. It makes for the clocks:
-//!   at half speed if it is ahead, and by a jump that must first earn its belief if it is behind.
+//!   at half speed if it is ahead, also in an outage, and by a jump that must first earn its belief if it is behind.
 
 mod peers;
 
@@ -67,6 +67,8 @@ pub struct Timekeeper {
     jump_shared_at: Option<Uptime>,
     /// The ledger's time in the newest block, and how far that was ahead of the block's date.
     newest: (Timestamp, Duration),
+    /// No order lives longer, by the ledger's time.
+    longest_life: Duration,
     skew: Duration,
     tolerance: Duration,
     peers: Peers,
@@ -93,11 +95,13 @@ impl Timekeeper {
             believed: if newest.0 == Timestamp(0) { first.wall } else { limit },
             jump_shared_at: None,
             newest,
+            longest_life: parameters.max_deadline_ahead() + parameters.clock_tolerance(),
             skew: parameters.max_clock_skew(),
             tolerance: parameters.clock_tolerance(),
             peers: Peers::new(committee),
             ask_at: Uptime(0),
         };
+        timekeeper.now.ledger = ledger.max(timekeeper.after_standstill(first.wall));
         timekeeper.read(first);
         timekeeper
     }
@@ -117,7 +121,7 @@ impl Timekeeper {
         self.believed = self.believed + passed;
         // Only a final block can keep the ledger ahead of the clocks.
         if (self.newest.0..ledger - self.tolerance).contains(&wall) {
-            ledger = wall;
+            ledger = wall.max(self.after_standstill(wall).min(ledger));
         }
 
         let is_near = wall.gap(ledger) <= self.tolerance;
@@ -143,6 +147,14 @@ impl Timekeeper {
         self.now
     }
 
+    /// How far a ledger that was ahead has come since its newest block, so that cut-offs pass in an
+    /// outage too. The clocks may only have been slow for that block, so it goes no further than it must.
+    fn after_standstill(&self, wall: Timestamp) -> Timestamp {
+        let (timestamp, lead) = self.newest;
+        let passed = wall.since(timestamp - lead) / 2;
+        if lead.is_zero() { Timestamp(0) } else { timestamp + passed.min(self.longest_life) }
+    }
+
     fn may_jump(&self, now: Uptime, from: Timestamp, to: Timestamp, lasted: Duration) -> bool {
         let size = to.since(from);
         to <= self.believed + self.tolerance
@@ -163,6 +175,7 @@ impl Timekeeper {
             let parameters = committee.parameters();
             (self.skew, self.tolerance) =
                 (parameters.max_clock_skew(), parameters.clock_tolerance());
+            self.longest_life = parameters.max_deadline_ahead() + self.tolerance;
             (self.peers, self.ask_at) = (Peers::new(committee), Uptime(0));
         }
         self.read(reading);
@@ -230,6 +243,11 @@ impl Timekeeper {
             }
             _ => None,
         }
+    }
+
+    /// Whether the newest block has a date that the clocks have been set back from, as of the last reading.
+    pub fn is_newest_post_dated(&self) -> bool {
+        self.newest.0 - self.newest.1 > self.now.date + self.tolerance + self.skew
     }
 
     /// Whether the ledger's time has parted from the system clock.

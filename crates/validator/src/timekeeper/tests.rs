@@ -48,6 +48,18 @@ impl Rig {
         self.members[members].fill(Some((timekeeper, error)));
     }
 
+    /// All are down for a while, after a block of the present whose timestamp is `lead` ahead.
+    fn after_outage(lead: i64, outage: i64) -> Self {
+        let mut rig = Self { elapsed: outage, ..Self::new(4) };
+        let block = rig.network.block(rig.network.committee.root(), at(lead), &[]);
+        let block = Block::new(BlockHeader { date: Some(START), ..*block.header() }, Vec::new());
+        let restored = Restored { ended: vec![block.into()], ..Restored::default() };
+        let timekeeper = Timekeeper::new(rig.reading(0), &restored, &rig.network.committee, None);
+        rig.members.fill(Some((timekeeper, 0)));
+        rig.tick();
+        rig
+    }
+
     fn set_clocks(&mut self, members: Range<usize>, error: i64) -> &mut Self {
         self.members[members].iter_mut().flatten().for_each(|it| it.1 = error);
         self.tick();
@@ -170,6 +182,34 @@ fn t3_the_ledger_runs_at_half_speed_while_the_clocks_are_set_back_and_returns_wi
     let mut rig = Rig::started(4, 0);
     assert_eq!(rig.set_clocks(0..4, -HOUR).run(600).errors(0), (-300, -HOUR));
     assert_eq!(rig.set_clocks(0..4, 0).errors(0), (0, 0));
+}
+
+#[test]
+fn t3_a_ledger_that_is_ahead_goes_on_at_half_speed_in_an_outage() {
+    assert_eq!(Rig::after_outage(HOUR, 30).run(2).errors(0), (HOUR - 16, 0));
+    assert_eq!(
+        Rig::after_outage(30, 32).run(2).errors(0),
+        (13, 0),
+        "the clocks have passed the block"
+    );
+    assert_eq!(Rig::after_outage(30, 70).run(2).errors(0), (0, 0));
+}
+
+#[test]
+fn t3_slow_clocks_that_are_set_right_at_a_start_leave_the_ledger_little_ahead() {
+    let rig = Rig::after_outage(HOUR, HOUR);
+    let longest = rig.network.committee.parameters().max_deadline_ahead().as_secs() as i64;
+    assert_eq!(rig.errors(0), (longest + 2, 0));
+}
+
+#[test]
+fn t2_a_block_of_clocks_that_were_ahead_is_known_as_such_until_the_next() {
+    let mut rig = Rig::started(4, HOUR);
+    rig.commit(at(HOUR), at(HOUR));
+    assert!(!rig.member(0).is_newest_post_dated());
+    assert!(rig.set_clocks(0..4, 0).run(1).member(0).is_newest_post_dated());
+    rig.commit(at(HOUR + 1), at(1));
+    assert!(!rig.member(0).is_newest_post_dated());
 }
 
 #[test]

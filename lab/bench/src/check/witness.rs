@@ -167,13 +167,15 @@ impl Witness {
             let records = self.persist(|| self.validator.log(query)).await;
             let records = records.with_context(|| format!("its log at position {from}"))?;
             ensure!(!records.is_empty(), "its log ends at {from}, and it said that it was longer");
-            let entry = |LogRecord { transfer, position, outcome, height, timestamp, .. }| Entry {
-                position,
-                height,
-                timestamp,
-                transfer,
-                outcome,
-            };
+            let entry =
+                |LogRecord { transfer, position, outcome, height, timestamp, date, .. }| Entry {
+                    position,
+                    date,
+                    height,
+                    timestamp,
+                    transfer,
+                    outcome,
+                };
             entries.extend(records.into_iter().map(entry));
         }
         Ok(entries)

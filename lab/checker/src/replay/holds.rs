@@ -42,9 +42,8 @@ impl Replay {
         (id, memo): (TransferId, &[u8]),
         signers: &[Signatory],
         terms: &HoldTerms,
-        now: Timestamp,
     ) -> Result<(), Failure> {
-        unless_any(0, [(now > terms.expiry, HoldExpired)])?;
+        unless_any(0, [(self.time_of_holds > terms.expiry, HoldExpired)])?;
         let limit = self.governance.configuration().parameters.get(AddedParameter::MaxHolds);
         let (mut draft, mut held_legs) = (Draft::default(), self.held_legs.clone());
         for (index, leg) in (0..).zip(&terms.legs) {
@@ -93,7 +92,7 @@ impl Replay {
     ) -> Result<(), Failure> {
         self.check_every_key(transfer, &[])?;
         let (signers, memo) = (&Vec::from_iter(transfer.signers()), transfer.memo());
-        let (wallet, has_expired) = (signers[0].wallet, now > terms.expiry);
+        let (wallet, has_expired) = (signers[0].wallet, self.time_of_holds > terms.expiry);
         let is_entitled =
             self.is_signed_by(wallet, signers) && (has_expired || wallet == terms.resolver);
         let is_open =

@@ -90,6 +90,8 @@ pub(crate) struct Replay {
     /// That of the entry that is being replayed, and whether its claims have passed.
     position: Position,
     have_claims_passed: bool,
+    /// The time by which that entry finds a hold expired.
+    time_of_holds: Timestamp,
 }
 
 /// What a payment has done so far. It is kept only if every leg passes.
@@ -137,6 +139,7 @@ impl Replay {
             window_end: Timestamp(0),
             position: Position(0),
             have_claims_passed: false,
+            time_of_holds: Timestamp(0),
         };
         for it in opening.iter() {
             replay.accounts.insert(
@@ -303,6 +306,8 @@ impl Replay {
     pub fn step(&mut self, entry: &Entry, action: &Action) -> Option<bool> {
         let &Entry { ref transfer, outcome: claimed, timestamp: now, position, .. } = entry;
         self.position = position;
+        let is_dated = self.governance.configuration().version >= 8;
+        self.time_of_holds = entry.date.filter(|_| is_dated).unwrap_or(now);
         let result = self.act(transfer, action, now)?;
         self.enter(transfer, action, result.is_ok(), now);
         if result.is_ok() {
@@ -344,7 +349,7 @@ impl Replay {
             Action::Hold { ref terms } => {
                 (terms.expiry <= transfer.deadline() + Duration::from_hours(720)).then_some(())?;
                 let place =
-                    |it: &mut Self| it.place((transfer.id(), transfer.memo()), signers, terms, now);
+                    |it: &mut Self| it.place((transfer.id(), transfer.memo()), signers, terms);
                 self.spend(transfer, (&terms.legs, Some(terms.resolver)), now, place)
             }
             Action::Settle { ref terms, hold, ref amounts, secret } => {

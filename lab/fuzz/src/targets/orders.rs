@@ -100,6 +100,7 @@ pub fn run(input: &[u8]) -> bool {
         position,
         height: Height(1),
         timestamp: START,
+        date: None,
         transfer,
         outcome,
     };

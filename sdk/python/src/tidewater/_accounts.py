@@ -18,6 +18,7 @@ from .endpoint import Connection
 from .epochs import MAX_AGE_S
 from .errors import InvalidProof, Unavailable
 from .proofs import Balance, BookStatus, DebitCount, FreezeStatus, HoldStatus, Settings, Supply
+from .statement import proven_until_us
 
 T = TypeVar("T", Balance, Settings)
 S = TypeVar("S", Balance, Settings, HoldStatus, BookStatus)
@@ -77,13 +78,17 @@ class Accounts:
 
     def await_block_after(self, moment_us: int | None) -> None:
         """An idle network's newest block is up to 2 s old, so a recent moment is waited for."""
-        moment_s = (moment_us or 0) / 1e6
-        while 0 <= time.time() - moment_s < _RECENT_S and self._block_time_s() < moment_s:
+        while moment_us and 0 <= time.time() - moment_us / 1e6 < _RECENT_S:
+            if proven_until_us(self._latest_block()) >= moment_us:
+                return
             time.sleep(_POLL_S)
 
     def _block_time_s(self) -> float:
-        """Any balance shows the time of its block."""
-        return self.recent(Balance, NOBODY, self._any_currency()).timestamp_us / 1e6
+        return self._latest_block().timestamp_us / 1e6
+
+    def _latest_block(self) -> Balance:
+        """Any balance shows the times of its block."""
+        return self.recent(Balance, NOBODY, self._any_currency())
 
     def _any_currency(self) -> str:
         for it in self.roster.epochs.newest.currencies.values():

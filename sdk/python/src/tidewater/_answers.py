@@ -1,5 +1,6 @@
 """The one place that makes a final answer for a key (sdk/once.md, O1 to O3). It does no I/O."""
 
+import time
 from collections.abc import Collection, Sequence
 from dataclasses import replace
 from enum import Enum, auto
@@ -128,7 +129,9 @@ def _repeats(record: Record, key: bytes, order: Order) -> bool:
     if isinstance(first.action, Hold) and isinstance(action, Hold):
         gap_us = action.terms.expiry_us - first.action.terms.expiry_us
         later_us = order.deadline_us - first.deadline_us
-        if min(abs(gap_us), abs(gap_us - later_us)) <= BEYOND_ANY_LIFETIME_US:
+        # Deadlines go by the ledger's time, so they do not always show how much later it is.
+        age_us = time.time_ns() // 1000 - record.receipt.date_us
+        if min(abs(gap_us - it) for it in (0, later_us, age_us)) <= BEYOND_ANY_LIFETIME_US:
             action = Hold(replace(action.terms, expiry_us=first.action.terms.expiry_us))
     is_same_action = first.action == action or first.action.encode() == action.encode()
     return is_same_action and first.memo == bytes(order.memo)

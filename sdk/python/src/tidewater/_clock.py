@@ -48,7 +48,7 @@ class LedgerClock:
     def now_s(self, read_signed_s: Callable[[], float]) -> float:
         """The time for a deadline, after a new reading if there has been a hint.
 
-        The ledger's time stands still during an outage, and a deadline that is too late keeps a
+        The ledger's time stands still in a long outage, and a deadline that is too late keeps a
         signed payment alive.
         """
         with self._lock:

@@ -19,17 +19,14 @@ class Endings:
     lookup: Callable[[bytes], Record | None]
     timeout_s: float
 
-    def with_holds(
-        self, records: Iterable[Record], since_us: int = 0, until_us: int = FOREVER_US
-    ) -> list[Record]:
-        """Pairs those of a period. Only a hold that is not among the records is looked up."""
+    def with_holds(self, records: Iterable[Record], until_us: int = FOREVER_US) -> list[Record]:
+        """Pairs those dated before `until_us`. Only a hold that is not among them is looked up."""
         placed, paired = dict[bytes, Transfer](), list(records)
         for index, record in enumerate(paired):
             action, receipt = record.transfer.order.action, record.receipt
             if isinstance(action, Hold):
                 placed[record.transfer.id] = record.transfer
-            times = receipt.date_us, receipt.timestamp_us
-            is_wanted = receipt.applied and any(since_us <= it < until_us for it in times)
+            is_wanted = receipt.applied and receipt.date_us < until_us
             if is_wanted and isinstance(action, Settle | Release):
                 hold = placed.pop(action.hold, record.hold) or self._logged(action.hold)
                 paired[index] = replace(record, hold=hold)

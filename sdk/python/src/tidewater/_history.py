@@ -14,7 +14,7 @@ from ._pace import Race
 from .endpoint import Connection
 from .errors import InvalidProof, Unavailable
 from .proofs import Balance, DebitCount, Receipt, Record
-from .statement import proven_until_us
+from .statement import FOREVER_US, proven_until_us
 
 T = TypeVar("T")
 A = TypeVar("A")
@@ -59,6 +59,8 @@ class History(Generic[T]):
         if since_us > (end_us := min(until_us, proven_until_us(self._closing))):
             raise ValueError("the period begins after its end, or in the future")
         closing = self.end_at(until_us) if end_us == until_us else self._closing
+        if proven_until_us(closing) < until_us < FOREVER_US:
+            raise ValueError("the period has not ended; ask again later, or give no end")
         return end_us, closing, self.since(since_us)
 
     def end_at(self, until_us: int) -> Balance:

@@ -44,7 +44,7 @@ class Prover(Accounts):
     ) -> Json:
         history = History[Record](self, self.recent(Balance, wallet, currency), lambda it: it)
         end_us, closing, records = history.period(since_us, until_us)
-        records = endings.with_holds(records, since_us, until_us)
+        records = endings.with_holds(records, until_us)
         movements = self._movements(since_us, records, closing)
         return {"proves": "statement", "closing": closing, "until": end_us, "movements": movements}
 

@@ -138,6 +138,15 @@ class Client:
         """
         return int(self._accounts.now_s() * 1e6)
 
+    def deadline_at(self, cut_off_us: int) -> int:
+        """The deadline of an order that must take no effect after this time of this machine's.
+
+        While the ledger's time is ahead, that runs at half speed.
+        """
+        now_us = self.now_us()
+        left_us = cut_off_us - time.time_ns() // 1000
+        return max(cut_off_us, now_us + left_us // 2) if left_us > 0 else cut_off_us
+
     def order(self, wallet: Signer | Party, payee: str, currency: str, amount: int) -> Order:
         """A payment of one leg, which only the sender signs."""
         party = self._meet(wallet)
@@ -330,12 +339,15 @@ class Client:
         since: datetime | None = None,
         until: datetime | None = None,
     ) -> Statement:
-        """Every movement from `since` to just before `until` or now, proven complete."""
+        """Every movement from `since` to just before `until` or now, proven complete.
+
+        It raises `ValueError` if `until` has not come.
+        """
         since_us, until_us = _period(since, until)
-        self._accounts.await_block_after(since_us)
+        self._accounts.await_block_after(until_us if until else since_us)
         history = History(self._accounts, self.balance(wallet, currency), _whole)
         end_us, closing, records = history.period(since_us, until_us)
-        records = self._endings.with_holds(records, since_us, until_us)
+        records = self._endings.with_holds(records, until_us)
         of = partial(Statement.of, self.currency(currency), closing, records)
         return with_misdated(of, since_us, end_us, until_us)
 
@@ -352,7 +364,7 @@ class Client:
     ) -> str:
         """A file's text for `tidewater verify`. For a balance at a moment, begin and end there."""
         asked = wallet, currency, *_period(since, until)
-        self._accounts.await_block_after(asked[2])
+        self._accounts.await_block_after(asked[3] if until else asked[2])
         return Prover.write(self._roster, lambda it: it.statement(*asked, self._endings))
 
     def prove_balance(self, wallet: str, currency: str, at: datetime | None = None) -> str:

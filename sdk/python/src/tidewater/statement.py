@@ -61,7 +61,7 @@ class Statement:
     post_dated: list[Line] = field(default_factory=list)
     """Final already and asked for, but dated after the period because a clock was wrong."""
     back_dated: list[Line] = field(default_factory=list)
-    """Made in the period by the ledger's time, but dated before it. They count in `opening`."""
+    """Made since the period began by the ledger's time, but dated before it. In `opening`."""
     height: int = field(kw_only=True)
 
     @classmethod
@@ -127,6 +127,11 @@ class Statement:
         for row in map(self._row, self.lines):
             row["booked_late"] = json.dumps("booked_late" in row)
             writer.writerow(row | {it: _harmless(str(row[it])) for it in ["reference", "memo"]})
+        # With no position and no amount, an importer books such a row only in its own period.
+        for row in map(self._row, self.post_dated):
+            memo = f"post-dated movement of {row['amount']} outside the closing balance"
+            row |= {"position": "", "amount": "", "balance": "", "booked_late": "false"}
+            writer.writerow(row | {"reference": _harmless(str(row["reference"])), "memo": memo})
         writer.writerow(self._balance_row(self.until_us, self.closing, "closing balance"))
         return text.getvalue()
 
@@ -156,7 +161,7 @@ def with_misdated(
     of: Callable[[int, int], Statement], since_us: int, end_us: int, until_us: int
 ) -> Statement:
     """The statement `of` a period that was asked for up to `until_us`, and proven to `end_us`."""
-    back_dated = [it for it in of(0, since_us).lines if it.record.receipt.timestamp_us < end_us]
+    back_dated = [it for it in of(0, since_us).lines if it.record.receipt.timestamp_us >= since_us]
     post_dated = of(end_us, until_us).lines
     return replace(of(since_us, end_us), post_dated=post_dated, back_dated=back_dated)
 

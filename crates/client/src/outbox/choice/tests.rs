@@ -111,6 +111,7 @@ fn each_case_of_the_table_gets_its_answer() {
             wallet: wallet(text(entry, "book", "alice")),
             settled: (entry["undone"] != true).then_some((&it.0, it.1)),
             is_carried: entry["where"] == "carried",
+            age: Duration::ZERO,
         }));
         for ask in case["asks"].as_array().unwrap() {
             let expected = json!([ask["expect"], ask["by"], ask["kept"]]);
@@ -119,4 +120,18 @@ fn each_case_of_the_table_gets_its_answer() {
         }
     }
     assert!(count > 100);
+}
+
+#[test]
+fn a_hold_is_repeated_with_the_same_life_although_the_ledgers_time_has_jumped() {
+    let (first, outcome) = transfer(&json!({ "do": "hold", "life_s": 3_600 }));
+    let (wallets, age) = ([wallet("alice")], Duration::from_hours(2));
+    let uses =
+        [Use { wallet: wallets[0], settled: Some((&first, outcome)), is_carried: false, age }];
+    for (life_s, meaning) in [(3_600, Meaning::Applied), (7_200, Meaning::Conflict)] {
+        let mut repeat = order(&json!({ "do": "hold", "life_s": age.as_secs() + life_s }));
+        repeat.deadline = repeat.deadline + Duration::from_hours(240);
+        let question = Question { order: Some(&repeat), ..Question::look_up(&wallets, key("K")) };
+        assert_eq!(choose(&question, &uses, false).unwrap().meaning, Some(meaning));
+    }
 }

@@ -92,7 +92,7 @@ fn e33_the_debits_are_those_that_a_client_expects_through_undoing_and_checkpoint
                     assert!(link.opening.is_some(), "E19");
                 }
             }
-            entries.push(Entry { position, height, timestamp, transfer, outcome });
+            entries.push(Entry { position, height, timestamp, date: None, transfer, outcome });
         }
         for (height, expected) in [before, (height, counts.clone())] {
             for account @ &(wallet, currency) in counts.keys() {

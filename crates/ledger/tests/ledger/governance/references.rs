@@ -231,6 +231,7 @@ fn e22_claims_survive_rival_blocks_and_snapshots_and_the_independent_replay_agre
             position: it.position,
             height,
             timestamp,
+            date: None,
             transfer,
             outcome: it.outcome,
         }));
@@ -293,7 +294,14 @@ fn e32_the_independent_replay_agrees_and_version_4_knows_neither_kind_of_claim()
                 _ => {}
             }
             let (position, height, timestamp) = (entry.position, results.height, results.timestamp);
-            entries.push(Entry { position, height, timestamp, transfer, outcome: entry.outcome });
+            entries.push(Entry {
+                position,
+                height,
+                timestamp,
+                date: None,
+                transfer,
+                outcome: entry.outcome,
+            });
         }
         assert_eq!(seen.len(), if version == 5 { 2 } else { 0 }, "settlements that met a claim");
         let (network, logs) = (it.network, [Log { validator: 0, entries, must_be_complete: true }]);

@@ -38,7 +38,11 @@ public final class Answer {
   record Candidate(Address wallet, Book.Use use, boolean isCarried) {}
 
   /** @param order empty for a look-up */
-  record Question(Reference key, Collection<Address> wallets, Optional<Address> group, Optional<Order> order) {}
+  record Question(Reference key, Collection<Address> wallets, Optional<Address> group, Optional<Order> order, Instant askedAt) {
+    Question(Reference key, Collection<Address> wallets, Optional<Address> group, Optional<Order> order) {
+      this(key, wallets, group, order, Instant.now());
+    }
+  }
 
   /** What a payment's last leg gives to whom. */
   private record Credit(Address payee, Amount amount) {}
@@ -169,8 +173,10 @@ public final class Answer {
       HoldTerms it = hold.terms();
       Instant expiry = held.terms().expiry();
       Duration gap = Duration.between(expiry, it.expiry());
-      Duration ofLives = gap.minus(Duration.between(first.deadline(), order.deadline()));
-      if (gap.abs().compareTo(BEYOND_ANY_LIFETIME) <= 0 || ofLives.abs().compareTo(BEYOND_ANY_LIFETIME) <= 0) {
+      // Deadlines go by the ledger's time, so they do not always show how much later it is.
+      Duration age = Duration.between(use.record().orElseThrow().receipt().date(), question.askedAt);
+      var delays = Stream.of(Duration.ZERO, Duration.between(first.deadline(), order.deadline()), age);
+      if (delays.anyMatch(later -> gap.minus(later).abs().compareTo(BEYOND_ANY_LIFETIME) <= 0)) {
         action = new Action.Hold(new HoldTerms(it.legs(), it.resolver(), expiry, it.lock()));
       }
     }

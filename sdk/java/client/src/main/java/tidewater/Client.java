@@ -369,10 +369,13 @@ public final class Client implements AutoCloseable {
     return Endings.withHolds(reads, records, receipt -> true);
   }
 
-  /** The period begins at {@code since}, and ends just before {@code until} or now. */
+  /**
+   * The period begins at {@code since}, and ends just before {@code until}, or now if that is
+   * {@link Instant#MAX}. Any other end that has not come throws IllegalArgumentException.
+   */
   public Statement statement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
-    reads.awaitBlockAfter(since, clock);
+    reads.awaitBlockAfter(until.equals(Instant.MAX) ? since : until, clock);
     var period = History.evidence(history(balance(wallet, currency)), since, until, clock);
     return Statement.of(currency(currency), period, since, until);
   }
@@ -386,7 +389,7 @@ public final class Client implements AutoCloseable {
   /** A file's text for {@code tidewater verify}. For a balance at a moment, begin and end there. */
   public String proveStatement(Address wallet, String currency, Instant since, Instant until)
       throws InterruptedException {
-    reads.awaitBlockAfter(since, clock);
+    reads.awaitBlockAfter(until.equals(Instant.MAX) ? since : until, clock);
     return Prover.write(roster, reads, clock, it -> it.statement(wallet, currency, since, until));
   }
 
@@ -453,6 +456,14 @@ public final class Client implements AutoCloseable {
   /** A deadline that is no cut-off. Like the default, an outbox moves it by the time that it has to wait. */
   public Instant deadlineIn(Duration life) {
     return lifetimes.noteDefault(now().plus(life).truncatedTo(ChronoUnit.MICROS), life);
+  }
+
+  /**
+   * The deadline of an order that must take no effect after {@code cutOff} by this machine's clock.
+   * While the ledger's time is ahead, that runs at half speed.
+   */
+  public Instant deadlineAt(Instant cutOff) {
+    return LedgerClock.deadlineAt(cutOff, now(), clock.instant()).truncatedTo(ChronoUnit.MICROS);
   }
 
   private Order order(List<Party> signers, Action action) {

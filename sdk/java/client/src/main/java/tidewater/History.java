@@ -60,7 +60,11 @@ final class History<T> {
     if (since.isAfter(end)) {
       throw new IllegalArgumentException("the period begins after its end, or in the future");
     }
-    return new Period<>(end, end.equals(until) ? endAt(until) : closing, since(since));
+    Balance last = end.equals(until) ? endAt(until) : closing;
+    if (!until.equals(Instant.MAX) && Statement.provenUntil(last, clock).isBefore(until)) {
+      throw new IllegalArgumentException("the period has not ended; ask again later, or end it at Instant.MAX");
+    }
+    return new Period<>(end, last, since(since));
   }
 
   /** The period of a statement. The records that it shows have their holds. */
@@ -68,8 +72,7 @@ final class History<T> {
       History<LogRecord> history, Instant since, Instant until, InstantSource clock)
       throws InterruptedException {
     Period<LogRecord> period = history.period(since, until, clock);
-    Predicate<Instant> isAsked = it -> !it.isBefore(since) && it.isBefore(until);
-    Predicate<Receipt> isShown = it -> isAsked.test(it.date()) || isAsked.test(it.time());
+    Predicate<Receipt> isShown = it -> it.date().isBefore(until);
     var records = Endings.withHolds(history.reads, period.kept(), isShown);
     return new Period<>(period.end(), period.closing(), records);
   }

@@ -47,6 +47,11 @@ final class LedgerClock {
     return guess(Long.MAX_VALUE);
   }
 
+  static Instant deadlineAt(Instant cutOff, Instant ledgers, Instant ours) {
+    Instant halved = ledgers.plus(Duration.between(ours, cutOff).dividedBy(2));
+    return cutOff.isAfter(ours) && halved.isAfter(cutOff) ? halved : cutOff;
+  }
+
   private Instant guess(long mostAddedNanos) {
     Signed last = signed;
     long addedNanos = Math.min(mostAddedNanos, (nanos.getAsLong() - last.gotAtNanos) / 2);
@@ -71,7 +76,7 @@ final class LedgerClock {
 
   /**
    * The time for a deadline, after a new reading if there has been a hint. The ledger's time stands
-   * still during an outage, and a deadline that is too late keeps a signed payment alive.
+   * still in a long outage, and a deadline that is too late keeps a signed payment alive.
    */
   Instant now(Reading reading) throws InterruptedException {
     turn.lockInterruptibly();

@@ -208,7 +208,7 @@ final class Reads {
   void awaitBlockAfter(Instant moment, InstantSource clock) throws InterruptedException {
     while (!moment.isAfter(clock.instant())
         && moment.isAfter(clock.instant().minusSeconds(10))
-        && blockTime().isBefore(moment)) {
+        && Statement.provenUntil(balance(Passes.NOBODY, anyCurrency()), clock).isBefore(moment)) {
       Thread.sleep(250);
     }
   }

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  * @param height that block. A later one is dated in the period only if the validators' clocks are set back
  * @param lines in the order of the log. All statements of a period agree, but on what {@link #isBookedLate}
  * @param postDated final already and asked for, but dated after the period because a clock was wrong
- * @param backDated made in the period by the ledger's time, but dated before it. They count in {@code opening}
+ * @param backDated made since the period began by the ledger's time, but dated before it. They count in {@code opening}
  */
 public record Statement(
     Address wallet,
@@ -117,7 +117,7 @@ public record Statement(
         (from, to) -> of(currency, period.closing(), period.kept(), from, to);
     Instant end = period.end();
     var earlier = part.apply(Instant.EPOCH, since).lines.stream();
-    List<Line> backDated = earlier.filter(line -> line.record.receipt().time().isBefore(end)).toList();
+    List<Line> backDated = earlier.filter(line -> !line.record.receipt().time().isBefore(since)).toList();
     List<Line> postDated = part.apply(end, until).lines;
     Statement it = part.apply(since, end);
     return new Statement(
@@ -186,7 +186,17 @@ public record Statement(
     var text = new StringBuilder(row.apply(COLUMNS, BOOKED_LATE));
     text.append(row.apply(balanceRow(since, opening, name), false));
     lines.forEach(line -> text.append(row.apply(line.cells(), isBookedLate(line))));
+    postDated.forEach(line -> text.append(row.apply(postDatedRow(line), false)));
     return text.append(row.apply(balanceRow(until, closing, "closing balance"), false)).toString();
+  }
+
+  /** It has no position and no amount, so that an importer books it only in its own period. */
+  private static List<String> postDatedRow(Line line) {
+    var cells = new ArrayList<>(line.cells());
+    List.of("position", "amount", "balance").forEach(it -> cells.set(COLUMNS.indexOf(it), ""));
+    String memo = "post-dated movement of " + line.amount.toPlainString() + " outside the closing balance";
+    cells.set(COLUMNS.indexOf("memo"), memo);
+    return cells;
   }
 
   private static List<String> balanceRow(Instant time, BigDecimal balance, String memo) {

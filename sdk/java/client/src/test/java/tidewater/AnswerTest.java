@@ -35,7 +35,17 @@ class AnswerTest {
       receipts.put(receipt.isApplied(), receipt);
     }
     JsonNode cases = Json.MAPPER.readTree(Localnet.ROOT.resolve("sdk/once.json").toFile()).get("answers");
-    return Scenario.items(cases).map(it -> DynamicTest.dynamicTest(it.get("name").asText(), () -> check(it)));
+    var table = Scenario.items(cases).map(it -> DynamicTest.dynamicTest(it.get("name").asText(), () -> check(it)));
+    return Stream.concat(table, Stream.of(DynamicTest.dynamicTest("a hold's repeat after a jump", this::repeatAfterAJump)));
+  }
+
+  private void repeatAfterAJump() {
+    var hold = Json.MAPPER.createObjectNode().put("do", "hold");
+    var first = List.of(candidate(hold, 0));
+    Order repeat = order(hold.put("life_s", 3 * 3600)).withDeadline(NOW.plusSeconds(240 * 3600));
+    Instant later = receipts.get(true).date().plusSeconds(2 * 3600);
+    var question = new Answer.Question(KEY, List.of(wallet("alice")), Optional.empty(), Optional.of(repeat), later);
+    assertEquals("APPLIED", Answer.to(question, first).orElseThrow().kind().name());
   }
 
   private void check(JsonNode given) {
@@ -46,7 +56,7 @@ class AnswerTest {
     Optional<Address> group = Optional.ofNullable(given.path("group").textValue()).map(AnswerTest::wallet);
     for (JsonNode ask : Scenario.items(given.get("asks")).filter(it -> !it.has("derived")).toList()) {
       Optional<Order> order = Optional.of(ask.get("ask")).filter(JsonNode::isObject).map(AnswerTest::order);
-      Optional<Answer> answer = Answer.to(new Answer.Question(KEY, wallets, group, order), candidates);
+      Optional<Answer> answer = Answer.to(new Answer.Question(KEY, wallets, group, order, NOW), candidates);
       List<Book.Use> uses = candidates.stream().map(Answer.Candidate::use).toList();
       assertEquals(
           List.of(ask.get("expect").asText(), ask.path("by").asInt(-1), ask.get("kept").asBoolean()),

@@ -29,7 +29,7 @@ class IssuersTest {
 
       Client regulator = localnet.client();
       regulator.showPass(localnet.run("pass", "--member", "localnet/validator-3/governance.key", "--currency", "USD"));
-      assertEquals(2, regulator.statement(bob.address(), "USD", Instant.EPOCH, Instant.now().plusSeconds(60)).lines().size());
+      assertEquals(2, regulator.statement(bob.address(), "USD", Instant.EPOCH, Instant.MAX).lines().size());
       assertThrows(ForbiddenException.class, () -> regulator.balance(bob.address(), "MXN"));
 
       // The issuer's reference is not one of Bob's.

@@ -1,6 +1,7 @@
 package tidewater;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -85,6 +86,24 @@ class StatementTest extends NetworkTest {
   }
 
   @Test
+  void aStatementEndsWhereItWasAskedToOrIsRefused() throws Exception {
+    Instant later = Instant.now().plusSeconds(6 * 3600);
+    assertThrows(IllegalArgumentException.class, () -> client.statement(bob.address(), "USD", Instant.EPOCH, later));
+    assertThrows(IllegalArgumentException.class, () -> client.proveStatement(bob.address(), "USD", Instant.EPOCH, later));
+    Instant end = Instant.now();
+    assertEquals(end, client.statement(bob.address(), "USD", Instant.EPOCH, end).until());
+  }
+
+  @Test
+  void aCutOffCountsAtHalfSpeedWhileTheLedgerIsAhead() {
+    Instant now = Instant.EPOCH;
+    Instant cutOff = now.plusSeconds(40);
+    assertEquals(cutOff, LedgerClock.deadlineAt(cutOff, now.plusSeconds(10), now));
+    assertEquals(now.plusSeconds(3620), LedgerClock.deadlineAt(cutOff, now.plusSeconds(3600), now));
+    assertEquals(now, LedgerClock.deadlineAt(now, now.plusSeconds(3600), now));
+  }
+
+  @Test
   void chainedStatementsRepeatNoPaymentThatWasDatedAhead() throws Exception {
     InstantSource slow = () -> Instant.now().minusSeconds(3600);
     try (var late = new Client(new Epochs(network.genesis), Options.DEFAULT, slow)) {
@@ -92,6 +111,7 @@ class StatementTest extends NetworkTest {
       Statement second = client.statement(bob.address(), "USD", first.until(), Instant.MAX);
       assertEquals(List.of(List.of(), List.of("25.00")), List.of(amounts(first), amounts(second)));
       assertEquals(first.closing(), second.opening());
+      assertTrue(first.toCsv().contains(",,,post-dated movement of 25.00 outside the closing balance\r\n"));
       assertEquals(
           Json.MAPPER.readTree(first.toJson()).get("post_dated"),
           Json.MAPPER.readTree(second.toJson()).get("lines"));

@@ -248,6 +248,8 @@ class VectorsTest {
     Statement statement = Statement.of(usd, next, since, next.end());
     assertEquals(List.of(records.get(2)), statement.backDated().stream().map(it -> it.record()).toList());
     assertTrue(statement.toJson().contains("back_dated") && statement.toCsv().contains("back-dated"));
+    Statement moment = Statement.of(usd, new History.Period<>(since, balance, next.kept()), since, since);
+    assertEquals(List.of(true), moment.backDated().stream().map(moment::isBookedLate).toList());
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Optional;
@@ -33,7 +34,11 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     Currency rules = client.currency(currency);
     Part.check(rules.exponent() <= Money.FRACTION_DIGITS, currency + " has too many digits for ISO 20022");
     Part.check(!rules.issuer().equals(wallet), "an issuer has no balance in its own currency");
-    Statement statement = client.statement(wallet, currency, start.toInstant(), end);
+    // A day that is not over is read up to the present, and gets an interim balance.
+    Statement statement = client.statement(wallet, currency, start.toInstant(), Instant.now().isBefore(end) ? Instant.MAX : end);
+    if (statement.until().isAfter(end)) {
+      statement = client.statement(wallet, currency, start.toInstant(), end);
+    }
     var amounts = Stream.concat(Stream.of(statement.opening(), statement.closing()), statement.lines().stream().map(Statement.Line::amount));
     Part.check(amounts.allMatch(Part::fits), "an amount has too many digits for ISO 20022; use `tidewater statement`");
     return new DayStatement(statement, start, end);
@@ -46,7 +51,8 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
     String period = address + currency + statement.since() + statement.until();
     var out = new Output(stream, "camt.053.001.08", "BkToCstmrStmt").begin("Stmt");
     // An importer drops a statement whose id it has seen, and clocks that are set back add to a past day.
-    long added = statement.lines().stream().filter(it -> !it.record().receipt().time().isBefore(end)).count();
+    var counted = Stream.concat(statement.backDated().stream(), statement.lines().stream());
+    long added = counted.filter(it -> !it.record().receipt().time().isBefore(end)).count();
     out.put("Id", Reference.of(period + (added == 0 ? "" : " " + added)).bytes());
     out.begin("FrToDt").put("FrDtTm", statement.since());
     out.put("ToDtTm", statement.until().minus(1, ChronoUnit.MICROS)).end();
@@ -63,9 +69,16 @@ record DayStatement(Statement statement, OffsetDateTime start, Instant end) {
         entry(out, line, position + (count == 1 ? "" : "-" + count));
       }
     }
+    var remarks = new ArrayList<String>();
     if (!statement.backDated().isEmpty()) {
       Instant first = Collections.min(statement.backDated().stream().map(it -> it.record().receipt().date()).toList());
-      out.put("AddtlStmtInf", "The opening balance has back-dated entries. Fetch the statements from " + first + " on again.");
+      remarks.add("The opening balance has back-dated entries. Fetch the statements from " + first + " on again.");
+    }
+    if (!statement.postDated().isEmpty()) {
+      remarks.add("The balance lacks final entries that a wrong clock has dated later.");
+    }
+    if (!remarks.isEmpty()) {
+      out.put("AddtlStmtInf", String.join(" ", remarks));
     }
     return out.finish();
   }
