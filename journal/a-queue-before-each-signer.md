@@ -22,4 +22,4 @@ The rejected ones were reasoned, and not built.
 | the payer's | 11 | 710 | 733 |
 | the provider's | 411 | 1,000 | 1,000 |
 
-**What it does not do.** A provider turns away what does not fit in 5 s, so a batch of 1,000 takes five calls. `pay-file` counts each row's wait from that row, so with a signer that stays hung it gives up only a few rows every 30 s.
+**What it does not do.** A provider turns away what does not fit in 5 s, so a batch of 1,000 takes five calls.

@@ -10,4 +10,4 @@
 
 **Tests.** `a_signer_that_is_away_at_the_start_stops_no_other_wallet_under_private_reads`.
 
-**Cost.** A pass that reads one wallet for up to 48 hours lies on disk, beside the copy of that wallet's book. With an empty folder, or after 48 hours, all wallets still wait for the signer.
+**Cost.** A pass that reads one wallet for up to 48 hours lies on disk, beside the copy of that wallet's book. With an empty folder, or after 48 hours, all wallets still wait for the signer. That stays open, and `a_signer_that_is_away_stops_no_other_wallet_with_an_empty_folder` is its marked test.

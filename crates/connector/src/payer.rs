@@ -292,7 +292,16 @@ impl Payer {
         self: &Arc<Self>,
         instruction: Instruction,
     ) -> impl Future<Output = Payment> + use<> {
-        self.start_with(instruction, Extras::default(), Instant::now()).await
+        self.start_since(instruction, Instant::now()).await
+    }
+
+    /// The same for one of many that `began` together. They share one wait for a signer that hangs.
+    pub async fn start_since(
+        self: &Arc<Self>,
+        instruction: Instruction,
+        began: Instant,
+    ) -> impl Future<Output = Payment> + use<> {
+        self.start_with(instruction, Extras::default(), began).await
     }
 
     /// All orders of a call have the moment at which that `began`, so they share one reading of the books.

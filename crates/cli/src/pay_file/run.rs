@@ -134,8 +134,9 @@ impl Run<'_> {
         let bar = ProgressBar::new(unpaid.len() as u64).with_style(style);
         let (sender, mut started) = tokio::sync::mpsc::channel(self.rows.len());
         let starting = async move {
+            let began = std::time::Instant::now();
             for row in unpaid {
-                _ = sender.try_send(self.payer.start(row.instruction.clone()).await);
+                _ = sender.try_send(self.payer.start_since(row.instruction.clone(), began).await);
             }
         };
         let collecting = async {

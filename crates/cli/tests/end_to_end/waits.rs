@@ -71,6 +71,32 @@ fn a_signer_that_is_away_at_the_start_stops_no_other_wallet_under_private_reads(
     eventually("it pays again", || pay(&connector, "OWN", ALICE) == 200);
 }
 
+#[test]
+fn a_signer_that_is_away_stops_no_other_wallet_with_an_empty_folder() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with("--validators 1 --private");
+    outside_key(&folder, "exit 1");
+    let connector =
+        Connector::start(&folder, &format!("--key slow.key --key {CAROL} --group-key {CAROL}"));
+    tidewater_testkit::expect_failure("outer-5", "the other wallet has stopped", || {
+        let answer = connector.order("payments", "OTHER", payment(&folder, CAROL));
+        assert!(answer.0 == 200, "the other wallet has stopped: {answer:?}");
+    });
+}
+
+#[test]
+fn the_rows_of_a_file_share_one_wait_for_a_hung_signer() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    outside_key(&folder, "grep -q ROW- m$$ && echo >> asked && exec sleep 40");
+    let rows = (0..12).map(|it| format!("{},1,ROW-{it}\n", folder.wallet(BOB).id()));
+    folder.write("pay.csv", "to,amount,reference\n".to_owned() + &String::from_iter(rows));
+    let pay =
+        "--json pay-file pay.csv --from slow.key --results out.csv --run A --count 12 --total 12";
+    assert_eq!(folder.run(&format!("{pay} --currency USD")).json(6)["open"], 12);
+    assert!(folder.read("asked").len() <= 2, "each line is a wait of 30 s");
+}
+
 /// A server with a certificate of its own, `own.crt`. It offers HTTP/2, but answers 501 in HTTP/1.
 fn tls_server(folder: &Folder) -> (Process, String) {
     let (own, port) =

@@ -119,7 +119,7 @@ impl Survey {
             let wallets = record.transfer.legs().flat_map(|leg| [leg.from, leg.to]);
             wallets.unique().map(move |it| (it, record))
         });
-        let by_wallet = named.into_group_map();
+        let (by_wallet, mut taken) = (named.into_group_map(), 0);
         for (walk, &next) in walks.iter_mut().zip(next_cursors) {
             let (wallet, Walk { account, cursor, count }) = (self.wallet(walk), *walk);
             let page = Vec::from_iter(by_wallet.get(&wallet).into_iter().flatten().filter(|it| {
@@ -131,9 +131,11 @@ impl Survey {
             let goes_on = left.is_some_and(|it| it == 0 || next.is_some());
             expect(goes_on, "a transfer was left out")?;
             *walk = Walk { account, cursor: next.unwrap_or(cursor), count: left.unwrap_or(0) };
+            taken += page.len();
             page.into_iter().for_each(|it| take(account, it));
         }
-        Ok(())
+        // Their checks would count as work, and keep other validators out of the read.
+        expect(taken >= records.len(), "a record was not asked for")
     }
 
     /// The entries after the first `known` ones, for some of those books that have only a few more. They
@@ -187,4 +189,38 @@ fn bundles(walks: &mut Vec<Walk>) -> Vec<Vec<Walk>> {
         room -= walk.limit();
     }
     bundles
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::{Height, Outcome};
+    use tidewater_testkit::{START, TestNetwork};
+
+    use super::*;
+    use crate::{Client, ClientConfig, Network};
+
+    #[tokio::test]
+    async fn a_page_that_is_padded_with_true_records_is_a_lie() {
+        let keys = TestNetwork::new(4);
+        let client = Client::new(Network::of(keys.committee.clone()), ClientConfig::default());
+        let survey = client.unwrap().survey(&[keys.wallet(0)]);
+        let record = |position| LogRecord {
+            position: Position(position),
+            height: Height(1),
+            timestamp: START,
+            date: None,
+            transfer: keys.sign(0, &keys.order(1, 1)),
+            outcome: Outcome::Applied,
+            receipt: None,
+            hold: None,
+        };
+        for (positions, is_sound) in [(&[9][..], true), (&[2, 9], false)] {
+            let account = Account { place: 0, currency: Currency::USD };
+            let mut walks = [Walk { account, cursor: Position(9), count: 3 }];
+            let records = positions.iter().copied().map(record).collect();
+            let pages = Pages { records, next_cursors: vec![Some(Position(8))], books: Vec::new() };
+            let moved = survey.advance(&mut walks, &pages, Position(5), &mut |_, _| ());
+            assert_eq!(moved.is_ok(), is_sound);
+        }
+    }
 }
