@@ -19,6 +19,8 @@ from tidewater import (
     Client,
     Endpoint,
     Epochs,
+    HoldTerms,
+    Leg,
     Outbox,
     ResidentSigner,
     Wallet,
@@ -128,6 +130,25 @@ def test_a_liar_with_short_pages_does_not_get_to_give_the_whole_book(localnet):
         outbox = Outbox(client, localnet.folder / "outbox")
         assert outbox.submit(order, lambda it: it.signed_by(alice)).applied
     assert len(pages) < 10
+
+
+def test_a_liar_with_slow_look_ups_does_not_get_to_give_every_hold(localnet):
+    client, alice, bob, looked_up = localnet.client(), localnet.alice, localnet.bob, []
+    legs = [Leg(alice.address, bob.address, "USD", 500)]
+    order = client.hold(HoldTerms(legs, bob.address, client.now_us() + 10**9))
+    holds = [replace(order, reference=reference(f"H{it}")).signed_by(alice) for it in range(20)]
+    assert all(it.applied for it in client.submit_many(holds))
+    client.submit_many([client.settle(bob, it).signed_by(bob) for it in holds])
+
+    def answer(path, body):
+        if "/transfers/" in path:
+            looked_up.append(path)
+            time.sleep(0.4)
+        return truth(localnet.genesis.urls[0], path, body)
+
+    with server(answer) as url:
+        lines = localnet.client(url).statement(bob.address, "USD").lines
+    assert sum(bool(it.record.hold) for it in lines) == 20 and len(looked_up) < 17
 
 
 def test_a_token_is_trimmed_or_refused_and_never_shown():

@@ -113,12 +113,15 @@ class Roster:
             if connection is self.preferred:
                 self._absence.begin()
 
-    def canvass(self, ask: Callable[[Connection], T], wanted: int = 1) -> Iterator[T]:
+    def canvass(
+        self, ask: Callable[[Connection], T], wanted: int = 1, first: Connection | None = None
+    ) -> Iterator[T]:
         """Yields answers for as long as the caller wants more, asking as few as will do.
 
         Raises `Unavailable` when nobody is left to ask.
         """
         unasked, failure = self.line(), "too few validators agree"
+        unasked.sort(key=lambda it: it is not first)
         denials: list[Denied] = []
         asking: dict[Future[T], tuple[Connection, float]] = {}
         spare, widen_at, is_over = 0, time.monotonic() + _PATIENCE_S, threading.Event()

@@ -14,6 +14,7 @@ from ._following import LogFollower, follow_wallet
 from ._history import History
 from ._lifetime import Lifetimes
 from ._proving import Prover
+from ._quickest import Quickest
 from ._roster import Roster
 from ._sent_ids import SentIds
 from ._submission import Submission
@@ -106,6 +107,7 @@ class Client:
         self._signers: dict[Party, Signer] = {}
         self._own_wallets: set[str] = set()
         self._lifetimes = Lifetimes()
+        self._quickest = Quickest(self._roster)
 
     def read_as(self, signer: Signer, wallet: str | None = None) -> None:
         """From now on, reads a wallet's data with its own signing key or recovery key.
@@ -396,7 +398,11 @@ class Client:
 
     @property
     def _endings(self) -> Endings:
-        return Endings(self.lookup, self._resolve_timeout_s)
+        return Endings(self._look_up_one_of_many, self._resolve_timeout_s)
+
+    def _look_up_one_of_many(self, id: bytes) -> Record | None:
+        found = self._quickest.run(partial(self._find, TransferId(id)))
+        return found if isinstance(found, Record) else None
 
     def _meet(self, who: Signer | Party) -> Party:
         if isinstance(who, Party):
@@ -457,20 +463,22 @@ class Client:
             time.sleep(_POLL_S)
         return UnknownOutcome(id)
 
-    def _find(self, id: TransferId) -> Record | NoReceipt | None:
+    def _find(self, id: TransferId, first: Connection | None = None) -> Record | NoReceipt | None:
         """Validators sign "expired" for any id that is not in their log, even another network's."""
         if id.network not in (None, self.genesis.network):
             return Refused(id, "wrong_network")
-        found = self._roster.in_newest_epoch(partial(self._look_up, id))
+        found = self._roster.in_newest_epoch(partial(self._look_up, id, first=first))
         if isinstance(found, Expired) and id.network is None:
             is_ours = TransferId(id, self.genesis.network) in self._sent_ids
             return found if is_ours else UnknownOutcome(id, _ABSENT)
         return found
 
-    def _look_up(self, id: bytes, committee: Committee) -> Record | Expired | None:
+    def _look_up(
+        self, id: bytes, committee: Committee, first: Connection | None = None
+    ) -> Record | Expired | None:
         signatures: dict[int, bytes] = {}
         pending, copies = 0, list[bytes]()
-        for member, answer in self._roster.canvass(partial(self._ask_about, id)):
+        for member, answer in self._roster.canvass(partial(self._ask_about, id), first=first):
             if isinstance(answer, Record):
                 # An id leaves out the signatures. Validators admit a few that our library does not.
                 copies.append(data := answer.transfer.data)

@@ -40,11 +40,11 @@ final class Endings {
     long end = System.nanoTime() + reads.resolveTimeout.toNanos();
     while (true) {
       try {
-        Optional<LogRecord> record = reads.lookup(id);
+        Optional<LogRecord> record = reads.oneOfMany(id);
         if (record.isPresent()) {
           return record.get().transfer();
         }
-      } catch (UnavailableException | NoReceiptException.Expired noAnswer) {
+      } catch (UnavailableException noAnswer) {
         // They may be back in a moment.
       }
       if (System.nanoTime() - end > 0) {

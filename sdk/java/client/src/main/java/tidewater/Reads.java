@@ -121,11 +121,20 @@ final class Reads {
     return id.network().equals(ours.network()) || roster.epochs.sentIds.contains(ours);
   }
 
+  /** Empty if nobody shows it now. */
+  Optional<LogRecord> oneOfMany(TransferId id) throws InterruptedException {
+    return Optional.ofNullable(roster.quickest.run(first -> find(id, Optional.of(first))).record);
+  }
+
   private Found find(TransferId id) throws InterruptedException {
+    return find(id, Optional.empty());
+  }
+
+  private Found find(TransferId id, Optional<Connection> first) throws InterruptedException {
     return roster.inNewestEpoch(
         committee -> {
           var isOver = new AtomicBoolean();
-          try (var words = roster.canvass(1, connection -> askAbout(id, connection, isOver))) {
+          try (var words = roster.canvass(1, connection -> askAbout(id, connection, isOver), first)) {
             return find(id, words, committee);
           } finally {
             isOver.set(true);

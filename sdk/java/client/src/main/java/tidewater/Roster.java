@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -26,6 +27,7 @@ final class Roster {
   final Epochs epochs;
   final Passes passes;
   final Pressure pressure = new Pressure();
+  final Quickest quickest = new Quickest(this);
   final Executor threads;
   final Refresher refresher;
   final LedgerClock clock;
@@ -248,7 +250,13 @@ final class Roster {
   }
 
   <T> Canvass<T> canvass(int wanted, Question<T> question) {
-    return new Canvass<>(line(), threads, wanted, demoting(question), this::passOver);
+    return canvass(wanted, question, Optional.empty());
+  }
+
+  <T> Canvass<T> canvass(int wanted, Question<T> question, Optional<Connection> first) {
+    List<Connection> order = line();
+    first.filter(order::remove).ifPresent(it -> order.add(0, it));
+    return new Canvass<>(order, threads, wanted, demoting(question), this::passOver);
   }
 
   /** Whoever has no answer to it, or a false one, goes to the back. */
