@@ -71,7 +71,7 @@ def claim_ports() -> socket.socket:
     """Keeps other tests off 16 TCP ports by holding the first for UDP, as the Rust tests do."""
     claim = socket.socket(type=socket.SOCK_DGRAM)
     # Below the ports that any usual system gives to outgoing connections.
-    for port in random.sample(range(10_000, 16_000, 16), 100):
+    for port in random.sample(range(10_000, 32_000, 16), 500):
         with suppress(OSError):
             claim.bind(("127.0.0.1", port))
             return claim

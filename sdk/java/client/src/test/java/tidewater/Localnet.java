@@ -82,7 +82,7 @@ public final class Localnet implements AutoCloseable {
   public static DatagramSocket claimPorts() throws IOException {
     while (true) {
       // Below the ports that any usual system gives to outgoing connections.
-      int port = 10_000 + 16 * ThreadLocalRandom.current().nextInt(375);
+      int port = 10_000 + 16 * ThreadLocalRandom.current().nextInt(1375);
       try {
         return new DatagramSocket(port, InetAddress.getByName("127.0.0.1"));
       } catch (BindException taken) {
