@@ -24,3 +24,10 @@ Fences are hard links to one file, so they take a name and no inode. A failure t
 ## What is left
 
 A key that another folder pays after this one has first paid has no fence here. Nothing in a folder can stop an old program that is given another. The promise P3 still assumes that those programs are stopped, or that the wallet's key is replaced.
+
+## Cost
+
+On a network that `0ee91255` had founded, `pay-file` took 6.6 to 10.1 s for 50,000 rows, and 1.8 to 2.1 s before. That is 6,000 rows a second in place of 27,000. Those were development builds, four runs each in turn, on a shared and busy machine and disk.
+One thread makes the links, and each costs about 70 µs of CPU. The repeat took 1.0 to 1.5 s, and 0.9 to 1.2 s before.
+
+At first it took 13 to 17 s, since each batch synced every folder above. And one `send` took up to 270 ms beside 150,000 fences, since it listed the folder for earlier files. It now does that once, and takes 30 to 50 ms, as before.

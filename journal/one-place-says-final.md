@@ -30,3 +30,18 @@ The rules are O1 to O4 in [sdk/once.md](../sdk/once.md). Their table, with over 
 - We first had `cancel` succeed if an outsider's money had used the key. But that is just what a group wallet's book holds, so a cancellation with the group's key alone would have denied a member's payment. It is a conflict.
 - We thought of asking how a hold has ended, so that `cancel` could say "paid" or "never". That answer would change with time, and needs I/O. So a hold has a meaning of its own.
 - To compare a hold's life to the second whenever both expiries look marked would have needed no switch. But 1 in 250 of an SDK's expiries looks marked by chance. So the command and the connector ask for it.
+
+## Cost
+
+`pay-file` paid 50,000 rows from one wallet, and was then run again. We timed the commit before this change and the one with it in turn, four times each. Both were development builds, on four cores that also ran the four validators, and the machine was shared and busy.
+
+| | before | after |
+|---|---|---|
+| paying, in seconds | 2.11, 2.15, 2.06, 2.20 | 2.20, 2.25, 2.83, 2.79 |
+| rows a second, by the median | 23,500 | 19,800 |
+| the command's CPU for that, in seconds | 2.67 to 2.84 | 3.01 to 3.65 |
+| the repeat, in seconds | 1.11 to 1.69 | 1.14 to 1.32 |
+| one `send`, in milliseconds | 42 to 71 | 37 to 55 |
+
+So a payment takes about 10 µs more of the client's CPU. A profile shows no single cause, but more copying and allocation: a payment's own receipt now goes through the same function as any other use.
+We first timed it against the released program, which made repeats look 40% slower. That had been built in another way.
