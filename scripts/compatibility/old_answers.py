@@ -159,3 +159,24 @@ def answers_of_5a038357(network: Network, port: int) -> None:
     connector.stop()
     network.stop_localnet()
     (network.folder / "answers.json").write_text(json.dumps(answers))
+
+
+def connector_of_a2ceeff6(network: Network, port: int) -> None:
+    """Its connector has also cancelled a key, and refunded 6.00 of 10.00. `movements.json` is its feed."""
+    calls: list[Any] = []
+    connector = Connector(network, port + 18, f"{BOTH_WALLETS} --group-key {wallet('alice')}", calls)
+    alice, bob = (address(network, wallet(it)) for it in ["alice", "bob"])
+    payment = {"from": alice, "to": bob, "amount": "6", "currency": "USD"}
+    connector.order("payments/cancel", "CANCELLED", {"from": alice})
+    connector.order("payments", "CANCELLED", payment)
+    connector.order("payments", "AÑO-1", payment | {"to": f"{bob}:007-84"})
+    credit = network.run(f"send --from {wallet('bob')} --to {alice} --amount 10 --outbox bobs")
+    connector.order("payments", "REFUND", payment | {"refund_of": credit["id"]})
+    connector.order("payments", "REFUND-AGAIN", payment | {"refund_of": credit["id"]})
+    fee = {"from": alice, "to": bob, "amount": "1", "currency": "USD"}
+    connector.order("payments", "WITH-A-FEE", payment | {"to": f"{bob}:007-84", "more_legs": [fee]})
+    time.sleep(2)
+    (network.folder / "movements.json").write_text(json.dumps(connector.call("movements")[1]["movements"]))
+    give_answers(connector, "OLD")
+    (network.folder / "answers.json").write_text(json.dumps(calls))
+    network.stop_localnet()

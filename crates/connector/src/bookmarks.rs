@@ -2,17 +2,22 @@
 //!
 //! A block's digest covers the whole log before it. The database keeps up to 64 bookmarks, ever further
 //! apart, so the newest that still holds lies only a few times as far back as the loss reaches.
+//!
+//! A restore takes the newest bookmarks away, and readers may have gone further. So the feed also stops for
+//! each loss that the handovers count.
 
 use std::time::SystemTime;
 
+use itertools::Itertools;
 use sqlx::{AnyConnection, query, query_as};
 use tidewater_client::{Bookmark, Client, ReadError};
-use tidewater_protocol::{BlockDigest, Position, Timestamp, WalletId};
+use tidewater_protocol::{BlockDigest, Epoch, Position, Timestamp, WalletId};
 
 use crate::calls::CallError;
 use crate::database::InTime;
 use crate::halts::Halt;
 use crate::movement::NUMBERS_PER_POSITION;
+use crate::store::Cursor;
 use crate::watched::{go_back, take_numbers};
 use crate::{Store, Watchlist};
 
@@ -27,9 +32,10 @@ pub enum FeedError {
     Log(#[from] ReadError),
     /// What was filed from this position on may be void.
     #[error(
-        "the log lacks entries that the feed has filed, as after the members have accepted a loss. \
+        "the log may lack entries that you have read, as after the members have accepted a loss. \
         Take back and forget all movements from position {0} on, run this command once with \
-        `--rewind-to {0}`, and read on with after={after}. Those that still hold then come again",
+        `--rewind-to {0}`, and read on with after={after}, unless your own is lower. Those that still \
+        hold then come again",
         after = .0.0.cast_signed() * NUMBERS_PER_POSITION
     )]
     Undone(Position),
@@ -39,6 +45,11 @@ pub enum FeedError {
         --key or a member's --pass, or go on without its movements by `--unwatch {0}`"
     )]
     Unreadable(WalletId),
+    /// It must choose anew how it reads.
+    #[error(
+        "the member's pass has expired, or its member has left, so the feed may hear of no holds"
+    )]
+    PassEnded,
     /// The wallets of its options are not watched yet.
     #[error(transparent)]
     Standing(#[from] CallError),
@@ -93,10 +104,33 @@ async fn undone_among(
     Ok(newest_first.first().map(|_| Position(0)))
 }
 
+impl Cursor {
+    /// The first position that a loss may have undone, of those since the feed's beginning and its last rewind.
+    pub(crate) fn untold_loss(&self, client: &Client) -> Option<Position> {
+        if client.network().committee().configuration().accepted_losses() <= self.losses {
+            return None;
+        }
+        let epochs = client.network().epochs();
+        let handovers = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+        let losses = handovers.unique_by(|it| it.configuration.accepted_losses());
+        let untold = losses.filter(|it| it.configuration.accepted_losses() > self.losses);
+        untold.map(|it| it.last.first_position).filter(|&it| it >= self.earliest).min()
+    }
+}
+
 impl Watchlist {
-    /// If the log does not lead to where the feed has been: up to which position it surely agrees.
+    /// If the log may not lead to where the feed's readers have been: up to which position it surely agrees.
     pub async fn undone_from(&self, client: &Client) -> Result<Option<Position>, FeedError> {
         let cursor = self.store.cursor().await?;
+        let by_bookmarks = self.undone_by_bookmarks(cursor, client).await?;
+        Ok(by_bookmarks.into_iter().chain(cursor.untold_loss(client)).min())
+    }
+
+    async fn undone_by_bookmarks(
+        &self,
+        cursor: Cursor,
+        client: &Client,
+    ) -> Result<Option<Position>, FeedError> {
         let trail = self.sidecar.trail(cursor.rewound).await?.newest_first;
         let filed = self.store.bookmarks().await?;
         let undone = match filed.is_empty() {
@@ -109,13 +143,14 @@ impl Watchlist {
         Ok(undone_among(client, &trail).await?.or(cursor.differs_at))
     }
 
-    /// Drops all movements from `position` on. The feed then files that part of the log anew.
-    pub async fn rewind(&self, position: Position) -> sqlx::Result<()> {
+    /// Drops all movements from `position` on. The feed then files that part of the log anew. That
+    /// answers for so many accepted `losses`.
+    pub async fn rewind(&self, position: Position, losses: u64) -> sqlx::Result<()> {
         // This puts back the wallets that the database lacks, so that they go back too.
         let last = self.cursor().await?.0.rewound;
         let last = self.sidecar.trail(last).await?.rewound;
         let now = Timestamp::from(SystemTime::now()).0.cast_signed();
-        self.store.rewind(position, now.max(last + 1)).await?;
+        self.store.rewind(position, now.max(last + 1), losses).await?;
         self.cursor().await.map(drop)
     }
 }
@@ -128,7 +163,7 @@ impl Store {
         rows.iter().map(|it| decode(it.0, &it.1)).collect()
     }
 
-    async fn rewind(&self, position: Position, rewound: i64) -> sqlx::Result<()> {
+    async fn rewind(&self, position: Position, rewound: i64, losses: u64) -> sqlx::Result<()> {
         let (mut change, position) = (self.begin().await?, position.0.cast_signed());
         if !self.is_sqlite {
             query("SET LOCAL statement_timeout = 0").execute(&mut *change).await?;
@@ -144,8 +179,8 @@ impl Store {
         );
         for statement in [
             renumber.bind(position).bind(last),
-            query("UPDATE feed SET rewound = $1, differs_at = NULL, acknowledged_from = NULL")
-                .bind(rewound),
+            query("UPDATE feed SET rewound = $1, differs_at = NULL, acknowledged_from = NULL, losses = $2")
+                .bind(rewound).bind(losses.cast_signed()),
             query("DELETE FROM bookmarks WHERE position > $1").bind(position),
             query("DELETE FROM movements WHERE number > $1").bind(position * NUMBERS_PER_POSITION),
         ] {

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use sqlx::query_as;
@@ -15,7 +15,7 @@ use tidewater_protocol::{Action, Reference, Timestamp, TransferId, WalletId};
 
 use crate::database::InTime;
 use crate::movement::{NUMBERS_PER_POSITION, Step};
-use crate::payer::MAX_SOUGHT;
+use crate::payer::{Extras, MAX_SOUGHT};
 use crate::store::movements_in;
 use crate::{FeedError, Instruction, Payer, Status, Store};
 
@@ -92,13 +92,15 @@ impl OpenHolds {
                 let (wallet, expiry) = self.holds.get_mut(&id).expect("it was listed");
                 *expiry = hold.terms.expiry;
                 if *expiry < now {
-                    let ending = payer.start(release_of(hold, *wallet)).await;
+                    let extras = Extras { keeps_key_free: true, ..Extras::default() };
+                    let ending =
+                        payer.start_with(release_of(hold, *wallet), extras, Instant::now()).await;
                     started.push(async move { (id, ending.await) });
                 }
             }
             for (id, ending) in join_all(started).await {
                 match ending.status {
-                    // Somebody else may have ended it.
+                    // If somebody else has ended it, the feed will show that.
                     Status::Applied | Status::Rejected => _ = self.holds.remove(&id),
                     _ => {
                         tracing::warn!(hold = %id, reason = ending.reason, "an expired hold is not released yet")

@@ -132,6 +132,8 @@ impl Feed<'_> {
             let (cursor, watched) = self.watchlist.cursor().await?;
             if let Some(position) = cursor.differs_at {
                 return Err(FeedError::Undone(position));
+            } else if cursor.untold_loss(&self.payer.client).is_some() {
+                return Err(ReadError::Undone.into());
             }
             let is_for_these = reading.watched.is_none_or(|it| it == cursor.last_watched);
             let Some(&end) = reading.marks.last().filter(|_| is_for_these) else {
@@ -195,7 +197,7 @@ impl Feed<'_> {
         let (sender, readings) = mpsc::channel(PAGES_AHEAD);
         let (payer, watchlist) = (self.payer.clone(), self.watchlist.clone());
         tokio::spawn(async move {
-            let mut source = Source::from(start, &payer.client);
+            let mut source = Source::Unchosen(start);
             let reading = async {
                 // A stretch of statements may be as large as all those pages.
                 while let Ok(mut room) = sender.reserve_many(source.pages_in_a_reading()).await {

@@ -25,6 +25,7 @@ mod halts;
 mod kept_passes;
 mod keys;
 mod lag;
+mod lockouts;
 mod memory;
 mod movement;
 mod other_books;

@@ -1,5 +1,6 @@
 //! What the feed says of a payment.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidewater_client::LogRecord;
@@ -10,7 +11,7 @@ use tidewater_protocol::{
 use utoipa::ToSchema;
 
 use crate::corridor::{Bic, Code, Directory, Tags};
-use crate::payee::{customer_in, payee_of};
+use crate::payee::{customer_in, customers_leg};
 use crate::payment::rfc_3339;
 
 /// One for each side of each leg.
@@ -160,7 +161,7 @@ impl MovementRow {
         });
         let notices = placed_by(record).into_iter().flat_map(notices_of);
         let watched = sides.chain(notices).filter(|it| is_watched(&it.0) && it.0 != WalletId::HELD);
-        for (wallet, counterparty, side, leg, Leg { from, to, currency, amount }) in watched {
+        for (wallet, counterparty, side, leg, Leg { from, currency, amount, .. }) in watched {
             let rules = committee.currency(currency).expect("the receipt's epoch is known");
             let (id, memo) = (transfer.id(), transfer.memo_text());
             let reference = record.reference().expect("an ending has its hold");
@@ -203,7 +204,7 @@ impl MovementRow {
                 reference: agreed.reference_text(),
                 resolver_reference: record.resolver_reference().map(|_| transfer.reference_text()),
                 // What comes back to the payer is for none of its own customers.
-                customer: customer_of(transfer, leg, to).filter(|_| from != WalletId::HELD),
+                customer: customer_of(transfer, leg.into()).filter(|_| from != WalletId::HELD),
                 sender: sender.filter(|&it| it != from),
                 sender_bic: sender.and_then(|it| directory.owner(it)).map(|it| it.bic.clone()),
                 details_hash: tags.details,
@@ -259,12 +260,18 @@ pub(crate) fn sender_of(legs: &[Leg], index: usize) -> WalletId {
 }
 
 /// The customer for whom this leg is meant. All of a hold's legs count, whatever is settled of them.
-fn customer_of(order: &Transfer, leg: u8, to: WalletId) -> Option<String> {
+fn customer_of(order: &Transfer, leg: usize) -> Option<String> {
     let memo = order.memo_text();
     let (customer, action) = (customer_in(&memo)?, order.action().ok()?);
     let legs = action.terms().map_or_else(|| order.legs().collect(), |it| it.legs.clone());
-    let to = if to == WalletId::HELD { legs.get(usize::from(leg))?.to } else { to };
-    (payee_of(&legs, &memo)? == to).then_some(customer)
+    let leg = match &action {
+        // It gives all back, and then pays the legs of which it settles anything.
+        Action::Settle { amounts, .. } => {
+            amounts.iter().positions(|&it| it > 0).nth(leg.checked_sub(legs.len())?)?
+        }
+        _ => leg,
+    };
+    (customers_leg(&legs, &memo)? == leg).then_some(customer)
 }
 
 #[cfg(test)]

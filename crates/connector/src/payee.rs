@@ -4,6 +4,7 @@
 
 use std::str::FromStr;
 
+use itertools::Itertools;
 use serde::Deserialize;
 use tidewater_protocol::{Leg, WalletId};
 
@@ -43,12 +44,27 @@ pub(crate) fn customer_in(memo: &str) -> Option<String> {
     checked_number(memo.strip_prefix(MEMO_PREFIX)?.split(' ').next()?).map(Into::into)
 }
 
-/// The wallet whose customer the memo names: the one that follows the number as `at:ADDRESS`, or else the
-/// only one that is paid. The legs cannot tell a provider from a payee that pays a fee.
-pub(crate) fn payee_of(legs: &[Leg], memo: &str) -> Option<WalletId> {
-    match memo.split_whitespace().nth(1).and_then(|it| it.strip_prefix("at:tw1")) {
-        Some(rest) => format!("tw1{rest}").parse().ok(),
-        None => legs.first().map(|it| it.to).filter(|&first| legs.iter().all(|it| it.to == first)),
+/// The words after a customer's number by which [`customers_leg`] finds this leg.
+pub(crate) fn words_for(legs: &[Leg], index: usize) -> impl Iterator<Item = String> {
+    let wallet = legs[index].to;
+    let is_paid_again = legs.iter().filter(|it| it.to == wallet).count() > 1;
+    let bank = (legs.len() > 1).then(|| format!("at:{wallet}"));
+    bank.into_iter().chain(is_paid_again.then(|| format!("leg:{index}")))
+}
+
+/// The one leg that is for the customer whom the memo names. Its wallet follows the number as `at:ADDRESS`,
+/// or is the only one that is paid. If several legs pay that, `leg:NUMBER` follows too. The legs cannot tell
+/// a payee from a provider, nor a customer's money from its bank's fee.
+pub(crate) fn customers_leg(legs: &[Leg], memo: &str) -> Option<usize> {
+    let mut words = memo.split_whitespace().skip(1).peekable();
+    let wallet = match words.next_if(|it| it.starts_with("at:tw1")) {
+        Some(word) => word["at:".len()..].parse().ok()?,
+        None => legs.iter().map(|it| it.to).all_equal_value().ok()?,
+    };
+    let paying = Vec::from_iter(legs.iter().positions(|it| it.to == wallet));
+    match paying[..] {
+        [only] => Some(only),
+        _ => words.next()?.strip_prefix("leg:")?.parse().ok().filter(|it| paying.contains(it)),
     }
 }
 
@@ -89,11 +105,28 @@ mod tests {
     fn a_memo_that_names_another_wallet_is_not_for_the_only_payee() {
         let [to, named] = [1, 2].map(|it| tidewater_testkit::wallet_key(it).id());
         let legs = [Leg { from: to, to, currency: tidewater_protocol::Currency::USD, amount: 1 }];
-        let payee = |words: &str| payee_of(&legs, &format!("customer:007-84 {words}"));
+        let payee = |words: &str| customers_leg(&legs, &format!("customer:007-84 {words}"));
         assert_eq!(
             [&format!("at:{named}"), "at:tw1typo", "at:noon"].map(payee),
-            [Some(named), None, Some(to)]
+            [None, None, Some(0)]
         );
+    }
+
+    #[test]
+    fn only_the_leg_that_named_the_customer_is_found_whatever_the_callers_memo_says() {
+        let wallets = [1, 2].map(|it| tidewater_testkit::wallet_key(it).id());
+        let (from, currency) = (wallets[0], tidewater_protocol::Currency::USD);
+        for (number, index) in (0..8).cartesian_product(0..3) {
+            let legs = [0, 1, 2].map(|it| Leg {
+                from,
+                to: wallets[number >> it & 1],
+                currency,
+                amount: 1,
+            });
+            let memo = format!("customer:007-84 {} leg:1", words_for(&legs, index).join(" "));
+            assert_eq!(customers_leg(&legs, &memo), Some(index), "{memo}");
+            assert_eq!(customers_leg(&legs, "customer:007-84 leg:3"), None);
+        }
     }
 
     #[test]

@@ -9,17 +9,21 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_client::{
-    Client, Final, Meaning, Outbox, OutboxAnswer, OutboxError, Question, Scope, SignError, Signer,
-    Used, hold_life,
+    Client, Derived, Final, Meaning, Outbox, OutboxAnswer, OutboxError, Question, Reason, Scope,
+    SignError, Signer, SubmitError, Used, hold_life,
 };
-use tidewater_protocol::{Action, Order, Reference, Signatory, Timestamp, Transfer, WalletId};
+use tidewater_protocol::{
+    Action, Order, Outcome, Reference, Rejection, Signatory, Timestamp, Transfer, WalletId,
+};
 use tokio::sync::Semaphore;
 
 use crate::corridor::{Circle, Exchange, Refunds, Refusal, Sealed, Tags};
 use crate::kept_passes::KeptPass;
 use crate::keys::{Keys, Places};
+use crate::lockouts::Lockouts;
 use crate::memory::Memory;
 use crate::other_books::OtherBooks;
+use crate::payment::CANCELLED;
 use crate::{Group, Payment, Status, Store};
 
 /// The most orders under way. At 0.8 s for a receipt, that allows 80,000 a second.
@@ -65,6 +69,12 @@ pub(crate) struct Extras {
     /// A hold's life counts from when its order is dated, so no wait shortens it.
     pub life: Option<Duration>,
     pub sealed: Option<Sealed>,
+    /// The parts that come from today's directory or secret.
+    pub derived: Derived,
+    /// Why it cannot be sent. Its key may have been used before that was so.
+    pub fault: Option<String>,
+    /// See [`Scope::keeps_key_free`].
+    pub keeps_key_free: bool,
 }
 
 /// How an order is sent.
@@ -81,14 +91,17 @@ pub struct Payer {
     pub(crate) client: Client,
     pub(crate) outbox: Outbox,
     pub(crate) folder: PathBuf,
-    pub(crate) horizon: Option<Duration>,
+    has_horizon: bool,
     pub(crate) exchange: Option<Arc<Exchange>>,
     pub(crate) refunds: Refunds,
     pub(crate) wallets: BTreeMap<WalletId, Arc<Keys>>,
     /// The keys of the group wallet, which may be one of the others.
     pub(crate) group: Option<(WalletId, Arc<Keys>)>,
+    /// Whether that was named, so that other wallets' payments in its book are the bank's own too.
+    is_group_named: bool,
     /// The books of the group's other wallets.
     others: OtherBooks,
+    pub(crate) lockouts: Lockouts,
     memory: Option<Memory>,
     open: Arc<Semaphore>,
 }
@@ -136,6 +149,7 @@ impl Payer {
         }
         let keys_of = |it: BTreeMap<_, _>| Keys::new(it.into_values().collect());
         let wallets = BTreeMap::from_iter(signers.into_iter().map(|it| (it.0, keys_of(it.1))));
+        let is_group_named = group_key.is_some() || wallets.len() > 1;
         let group = match group {
             Group::PerWallet => None,
             Group::Under(it) => {
@@ -168,11 +182,13 @@ impl Payer {
             client,
             outbox,
             folder,
-            horizon,
+            has_horizon: horizon.is_some(),
             exchange,
             wallets,
             group,
+            is_group_named,
             others,
+            lockouts: Lockouts::default(),
             memory: store.map(Memory::new),
             open: Semaphore::new(MAX_OPEN).into(),
         });
@@ -199,32 +215,61 @@ impl Payer {
         self.client.network().committee().root_timestamp()
     }
 
-    /// What an order is told. A conflict is a final no too, even with a payment.
+    /// Words the outbox's answer to an order.
     async fn tell(
         &self,
         wallet: WalletId,
         order: &Order,
         answer: OutboxAnswer,
     ) -> Result<Payment, Failure> {
-        let used = &match answer {
-            OutboxAnswer::Final(used) => used,
-            OutboxAnswer::Doubt(_) => unreachable!("nothing is marked as derived"),
-            OutboxAnswer::Open(sent, result) => return Ok(Payment::open(&sent, result)),
-        };
-        if used.is_kept() {
-            Box::pin(self.keep(wallet, order.reference, used.used())).await?;
+        match answer {
+            OutboxAnswer::Final(answer) => {
+                self.keep(wallet, order.reference, &answer).await?;
+                if let Used::Settled(sent, _) = answer.used()
+                    && sent.deadline() >= order.deadline
+                {
+                    self.lockouts.note_accepted(sent);
+                }
+                let is_cancelling = is_cancellation(&order.action, &order.memo);
+                Ok(if is_cancelling { Payment::found(&answer) } else { Payment::told(&answer) })
+            }
+            OutboxAnswer::Doubt(_) => {
+                let first = Box::pin(self.find(wallet, order.reference, Instant::now())).await?;
+                // Only a loss takes a use away.
+                first.as_ref().map(Payment::doubt).ok_or(Failure::NewEpoch)
+            }
+            OutboxAnswer::Open(sent, result) => {
+                let is_wrong_key = match &result {
+                    Err(SubmitError::Refused(it)) => it.reason == Reason::WrongKey,
+                    Ok(it) => matches!(
+                        it.entry().outcome,
+                        Outcome::Rejected { reason: Rejection::WrongKey, .. }
+                    ),
+                    Err(_) => false,
+                };
+                let mut payment = Payment::open(&sent, result);
+                if is_wrong_key && let Some(why) = Box::pin(self.explain_wrong_key(&sent)).await {
+                    payment.reason = payment.reason.map(|it| format!("{why}: {it}"));
+                }
+                Ok(payment)
+            }
         }
-        Ok(Payment::told(used))
     }
 
     /// It comes before the caller hears a final no. After a loss, each book that had the key must get it again.
-    async fn keep(&self, wallet: WalletId, key: Reference, used: &Used) -> Result<(), Failure> {
-        let Some(memory) = &self.memory else { return Ok(()) };
-        let mut books = BTreeSet::from([self.keeper_of(wallet)]);
+    async fn keep(&self, wallet: WalletId, key: Reference, answer: &Final) -> Result<(), Failure> {
+        let Some(memory) = self.memory.as_ref().filter(|_| answer.is_kept()) else { return Ok(()) };
+        let (used, mut books) = (answer.used(), BTreeSet::from([self.keeper_of(wallet)]));
         if let Used::Settled(sent, _) = used {
             books.extend(sent.claims().filter(|it| it.1.key == key).map(|it| it.0));
         }
-        try_join_all(books.into_iter().map(|it| memory.add((it, key, used.id())))).await.map(drop)
+        let adding = books.into_iter().map(|it| memory.add((it, key, used.id())));
+        Box::pin(try_join_all(adding)).await.map(drop)
+    }
+
+    /// A lone wallet's book is no group's, since any one key of its policy can enter an outsider's payment there.
+    fn named_group(&self) -> Option<&(WalletId, Arc<Keys>)> {
+        self.group.as_ref().filter(|_| self.is_group_named)
     }
 
     /// The wallet whose book must hold every key of this one.
@@ -346,12 +391,16 @@ impl Payer {
     async fn carry_out(
         &self,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
-        Extras { life, sealed }: Extras,
+        Extras { life, sealed, derived, fault, keeps_key_free }: Extras,
         began: Instant,
         mut unsigned: Places,
     ) -> Result<Payment, Failure> {
         let mut epoch = self.prepare(wallet).await?;
-        let mut searched = self.others.holders(wallet, reference, began).await?;
+        let mut searched = match is_cancellation(&instruction.action, &instruction.memo) {
+            // A copy that a horizon has cut short cannot show that its book lacks the key.
+            true if self.has_horizon => self.others.wallets().filter(|&it| it != wallet).collect(),
+            _ => self.others.holders(wallet, reference, began).await?,
+        };
         if !searched.is_empty() && self.paid_in_group(reference, Instant::now()).await?.is_some() {
             searched.clear();
         }
@@ -364,13 +413,13 @@ impl Payer {
             terms.expiry = hold_life::expiry(self.client.now_for_holds().await, life);
         }
         let parties = self.parties((wallet, &order.action, &order.memo), sealed);
-        let circle = parties.map(|(circle, signers)| {
+        let circle = fault.map_or(parties, Err).map(|(circle, signers)| {
             order.signers.extend(signers);
             circle.map(Arc::new)
         });
         let group =
-            self.group.as_ref().map(|it| Signatory { wallet: it.0, key: it.1.quickest().id() });
-        let (scope, mut note) = (Scope { searched, group, ..Scope::default() }, None);
+            self.named_group().map(|it| Signatory { wallet: it.0, key: it.1.quickest().id() });
+        let (scope, mut note) = (Scope { searched, group, derived, keeps_key_free }, None);
         let answer = loop {
             let mut sending = Sending { scope: &scope, epoch, circle: None };
             let places = std::mem::take(&mut unsigned);
@@ -392,13 +441,15 @@ impl Payer {
                 }
                 // The key may have been paid while such an order was valid, or while the firm answered.
                 Err(failure @ (Failure::Invalid(_) | Failure::Silent(_))) => {
-                    let used = self.used(wallet, reference, Some(&order), Instant::now());
-                    break OutboxAnswer::Final(Box::pin(used).await?.ok_or(failure)?);
+                    let used =
+                        self.used(wallet, reference, Some((&order, derived)), Instant::now());
+                    break Box::pin(used).await?.ok_or(failure)?;
                 }
                 // That answers the note, and not the order.
                 Ok(OutboxAnswer::Final(_)) if note.is_some() => {
-                    let used = self.used(wallet, reference, Some(&order), Instant::now());
-                    break OutboxAnswer::Final(Box::pin(used).await?.ok_or(Failure::NewEpoch)?);
+                    let used =
+                        self.used(wallet, reference, Some((&order, derived)), Instant::now());
+                    break Box::pin(used).await?.ok_or(Failure::NewEpoch)?;
                 }
                 answer => break answer?,
             }
@@ -437,24 +488,23 @@ impl Payer {
         &self,
         reference: Reference,
         moment: Instant,
-    ) -> Result<Option<Final>, OutboxError> {
-        let Some((group, _)) = self.group else { return Ok(None) };
-        Ok(Box::pin(self.ask(&[group], reference, None, moment)).await?.filter(has_taken_effect))
+    ) -> Result<Option<OutboxAnswer>, OutboxError> {
+        let Some((group, _)) = self.named_group() else { return Ok(None) };
+        let found = Box::pin(self.ask(&[*group], reference, None, moment)).await?;
+        Ok(found.filter(|it| matches!(it, OutboxAnswer::Final(it) if has_taken_effect(it))))
     }
 
     async fn ask(
         &self,
         books: &[WalletId],
         reference: Reference,
-        order: Option<&Order>,
+        order: Option<(&Order, Derived)>,
         moment: Instant,
-    ) -> Result<Option<Final>, OutboxError> {
-        let group = self.group.as_ref().map(|it| it.0);
-        let question = Question { group, order, ..Question::look_up(books, reference) };
-        let Some(OutboxAnswer::Final(answer)) = self.outbox.ask(question, moment).await? else {
-            return Ok(None);
-        };
-        Ok(Some(answer))
+    ) -> Result<Option<OutboxAnswer>, OutboxError> {
+        let (group, (order, derived)) = (self.named_group().map(|it| it.0), order.unzip());
+        let derived = derived.unwrap_or_default();
+        let question = Question { group, order, derived, ..Question::look_up(books, reference) };
+        self.outbox.ask(question, moment).await
     }
 
     /// Why the newest known epoch cannot take the order.
@@ -536,37 +586,34 @@ impl Payer {
     ) -> Result<Option<Payment>, Failure> {
         loop {
             let epoch = self.prepare(wallet).await?;
-            let used = self.used(wallet, reference, None, moment).await?;
-            if used.is_some() || epoch.is_none_or(|it| it == self.epoch()) {
-                return Ok(used.as_ref().map(Payment::found));
+            match self.used(wallet, reference, None, moment).await? {
+                Some(OutboxAnswer::Final(answer)) => {
+                    self.keep(wallet, reference, &answer).await?;
+                    return Ok(Some(Payment::found(&answer)));
+                }
+                _ if epoch.is_none_or(|it| it == self.epoch()) => return Ok(None),
+                _ => {}
             }
         }
     }
 
+    /// The answer for the key, from every book that may have it.
     async fn used(
         &self,
         wallet: WalletId,
         reference: Reference,
-        order: Option<&Order>,
+        order: Option<(&Order, Derived)>,
         moment: Instant,
-    ) -> Result<Option<Final>, Failure> {
-        let used = match self.paid_in_group(reference, moment).await? {
-            None => {
-                let mut books = self.others.holders(wallet, reference, moment).await?;
-                books.extend([wallet, self.keeper_of(wallet)]);
-                books.sort_unstable();
-                books.dedup();
-                self.ask(&books, reference, order, moment).await?
-            }
-            Some(_) if order.is_some() => {
-                self.ask(&[self.keeper_of(wallet)], reference, order, moment).await?
-            }
-            paid => paid,
+    ) -> Result<Option<OutboxAnswer>, OutboxError> {
+        let mut books = match self.paid_in_group(reference, moment).await? {
+            None => self.others.holders(wallet, reference, moment).await?,
+            paid if order.is_none() => return Ok(paid),
+            Some(_) => Vec::new(),
         };
-        if let Some(used) = used.as_ref().filter(|it| it.is_kept()) {
-            self.keep(wallet, reference, used.used()).await?;
-        }
-        Ok(used)
+        books.extend([wallet, self.keeper_of(wallet)]);
+        books.sort_unstable();
+        books.dedup();
+        self.ask(&books, reference, order, moment).await
     }
 
     /// What has become of each instruction. It is `pending` if it has yet to be paid. It pays nothing.
@@ -581,13 +628,27 @@ impl Payer {
         let now = Instant::now();
         let outcome = async |it: &Instruction| {
             let order = self.order(it.clone()).await;
-            Ok(match self.ask(&self.books(it.wallet), it.reference, Some(&order), now).await? {
-                Some(used) => self.tell(it.wallet, &order, OutboxAnswer::Final(used)).await?,
-                None => Payment::unsent(),
-            })
+            Ok(
+                match self
+                    .ask(
+                        &self.books(it.wallet),
+                        it.reference,
+                        Some((&order, Derived::default())),
+                        now,
+                    )
+                    .await?
+                {
+                    Some(answer) => self.tell(it.wallet, &order, answer).await?,
+                    None => Payment::unsent(),
+                },
+            )
         };
         stream::iter(all).map(&outcome).buffered(MAX_SOUGHT).try_collect().await
     }
+}
+
+fn is_cancellation(action: &Action, memo: &[u8]) -> bool {
+    *action == Action::Note && memo == CANCELLED
 }
 
 /// Whether a look-up has found a payment or a step of a hold.

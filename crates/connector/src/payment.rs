@@ -16,6 +16,7 @@ pub(crate) const CANCELLED: &[u8] = b"cancelled";
 /// After `expired` or `pending`, repeat the call. After `refused`, correct it and keep the reference.
 /// `conflict` means that the reference belongs to an order with other contents, to a note, or to a rejected
 /// order whose receipt an accepted loss has undone. Only a look-up or a cancellation says `cancelled`.
+/// Only a look-up says `held`: the key has placed or released a hold, which has paid nobody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "they are explained together")]
@@ -27,6 +28,7 @@ pub enum Status {
     Conflict,
     Pending,
     Cancelled,
+    Held,
 }
 
 impl Status {
@@ -68,6 +70,10 @@ pub struct Payment {
     /// Whether the transfer of its `id` is known to be applied, also in a conflict.
     #[serde(skip)]
     pub has_paid: bool,
+    /// Of a `refused` order that may repeat the transfer of its `id`: what has become of that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub first: Option<Status>,
 }
 
 /// Only what has used up a key is final.
@@ -82,6 +88,7 @@ impl Payment {
             position: None,
             time: None,
             has_paid: false,
+            first: None,
         }
     }
 
@@ -101,20 +108,31 @@ impl Payment {
         Self::without_receipt(Status::Conflict, Some(with), reason)
     }
 
+    /// What an order is told that only a change of the directory or the secret may tell from the first.
+    pub(crate) fn doubt(first: &Self) -> Self {
+        let outcome = match first.status {
+            Status::Applied | Status::Held => "has been applied",
+            Status::Rejected => "was rejected",
+            _ => "has used it up",
+        };
+        let reason = format!(
+            "an order with this key and these amounts {outcome}. It has other wallets or details, \
+            but the directory or the details secret may have changed since. Check its receipt before \
+            you pay under another key"
+        );
+        let refused = Self::without_receipt(Status::Refused, first.id, reason);
+        Self { has_paid: first.has_paid, first: Some(first.status), ..refused }
+    }
+
     /// How a call has ended that has left its key free.
     pub(crate) fn open(sent: &Transfer, result: Result<Verified<Receipt>, SubmitError>) -> Self {
         let (status, reason) = match result {
             Ok(receipt) => match receipt.entry().outcome {
-                Outcome::Applied
+                it @ (Outcome::Applied
                 | Outcome::Rejected {
-                    reason: Rejection::NoHold | Rejection::HoldExpired, ..
-                } => {
-                    return Self::settled(&receipt);
-                }
-                it @ Outcome::Rejected {
                     reason: Rejection::StaleBook | Rejection::DuplicateReference,
                     ..
-                } => (Status::Pending, it.to_string()),
+                }) => (Status::Pending, it.to_string()),
                 it => (Status::Refused, with_claimants(it, sent)),
             },
             Err(SubmitError::Unknown(_)) => (Status::Pending, "there is no answer yet".into()),
@@ -144,13 +162,17 @@ impl Payment {
         let Used::Settled(transfer, receipt) = used else {
             return Self::conflict(used.id(), OutboxError::Undone(used.id()));
         };
-        if answer.meaning() == Meaning::Conflict {
-            return Self::conflict(used.id(), OutboxError::ReferenceInUse(used.id()));
-        }
-        let (status, reason) = match Outbox::gateway_code(transfer) {
-            Some(code) => (Status::Rejected, Some(code.into())),
-            None if used.is_note() => (Status::Cancelled, None),
-            None => return Self::settled(receipt),
+        let (status, reason) = match (answer.meaning(), Outbox::gateway_code(transfer)) {
+            (Meaning::Applied | Meaning::Rejected, _) => return Self::settled(receipt),
+            (Meaning::Conflict | Meaning::Undone, _) => {
+                return Self::conflict(used.id(), OutboxError::ReferenceInUse(used.id()));
+            }
+            (Meaning::Held, _) => {
+                let step = if transfer.resolves() { "released" } else { "placed" };
+                (Status::Held, Some(format!("this key has {step} a hold, by {}", used.id())))
+            }
+            (Meaning::Cancelled, Some(code)) => (Status::Rejected, Some(code.into())),
+            (Meaning::Cancelled, None) => (Status::Cancelled, None),
         };
         let refused_by = Refusal::noted_by(transfer).and_then(|it| it.by);
         Self { status, reason, refused_by, has_paid: false, ..Self::settled(receipt) }
@@ -173,6 +195,7 @@ impl Payment {
             position: Some(entry.position.0),
             time: Some(rfc_3339(receipt.results.statement.date())),
             has_paid: status == Status::Applied,
+            first: None,
         }
     }
 }

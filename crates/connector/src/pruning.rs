@@ -86,7 +86,9 @@ impl Store {
             let old =
                 entries.iter().take_while(|it| it.0 <= delivered && it.1[0].time < oldest).count();
             // A position goes whole, and the page may end within one.
-            let kept = entries.get(old).or(entries.last().filter(|_| old == MAX_SOUGHT));
+            let after = entries.last().map_or(0, |it| it.0);
+            let next = self.entries::<Dated>(Filter { after, ..Filter::default() }, 1).await?;
+            let kept = entries.get(old).or(next.first());
             let end = kept
                 .map_or(i64::MAX, |it| (it.0 - 1) / NUMBERS_PER_POSITION * NUMBERS_PER_POSITION);
             let Some(&(last, _)) = entries.iter().rfind(|it| it.0 <= end) else { return Ok(()) };

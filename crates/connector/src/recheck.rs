@@ -31,7 +31,7 @@ impl Watchlist {
 
     async fn recheck_all(&self, payer: &Payer) -> Result<(), FeedError> {
         let Some(Range { mut start, end }) = self.store.unchecked().await? else { return Ok(()) };
-        let mut source = Source::from(start, &payer.client);
+        let mut source = Source::Unchosen(start);
         while start < end {
             let Reading { marks, mut records, watched, .. } = source.next(payer, self).await?;
             records.retain(|it| (start..end).contains(&it.position));

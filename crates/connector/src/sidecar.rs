@@ -125,6 +125,20 @@ impl Sidecar {
         Ok(())
     }
 
+    /// Whether the validators have let this copy read the log without a member's pass, when it last asked.
+    pub async fn reads_the_log(&self) -> sqlx::Result<bool> {
+        Ok(query("SELECT 1 FROM log_access").fetch_optional(&self.files[0]).await?.is_some())
+    }
+
+    pub async fn note_reading_the_log(&self, is_allowed: bool) -> sqlx::Result<()> {
+        let text = if is_allowed {
+            "REPLACE INTO log_access VALUES (1)"
+        } else {
+            "DELETE FROM log_access"
+        };
+        query(text).execute(&self.files[0]).await.map(drop)
+    }
+
     /// Since the database's last rewind, or a later one that it has lost.
     pub async fn trail(&self, rewound: i64) -> sqlx::Result<Trail> {
         let mut rows = BTreeSet::<(i64, i64, Vec<u8>)>::new();

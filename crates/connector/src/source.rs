@@ -4,6 +4,7 @@ use tidewater_client::{
     Bookmark, Client, Follower, LogRecord, ReadError, Stretch, WalletsFollower,
 };
 use tidewater_protocol::{Position, WalletId};
+use tokio::time::timeout;
 
 use crate::calls::is_call_id;
 use crate::feed::PAGES_AHEAD;
@@ -41,18 +42,58 @@ impl Reading {
 }
 
 pub(crate) enum Source {
-    Log(Follower, Position),
+    Unchosen(Position),
+    /// With the next position, and whether a member's pass was the reason to choose it.
+    Log(Follower, Position, bool),
     Wallets(Box<WalletsFollower>, i64),
 }
 
 impl Source {
-    /// It begins with the record before `start`, which shows whether this is the log that was filed.
-    pub fn from(start: Position, client: &Client) -> Self {
-        Self::Log(client.follow(Position(start.0.saturating_sub(1))), start)
+    pub fn pages_in_a_reading(&self) -> usize {
+        if matches!(self, Self::Wallets(..)) { PAGES_AHEAD } else { 1 }
     }
 
-    pub fn pages_in_a_reading(&self) -> usize {
-        if matches!(self, Self::Log(..)) { 1 } else { PAGES_AHEAD }
+    /// Only the log has the notices of holds. So a feed that has had a right to it waits for it, until that
+    /// right is taken away. Any other asks first, since a few validators could keep its follower busy for ever.
+    async fn choose(
+        start: Position,
+        payer: &Payer,
+        watchlist: &Watchlist,
+    ) -> Result<Self, FeedError> {
+        let has_pass = payer.client.has_members_pass();
+        if !has_pass
+            && !watchlist.sidecar.reads_the_log().await?
+            && let Ok(Some(statements)) = Self::statements(start, payer, watchlist).await
+        {
+            match payer.client.check_log_access().await {
+                Ok(()) => watchlist.sidecar.note_reading_the_log(true).await?,
+                Err(ReadError::Forbidden(_)) => return Ok(statements),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        // It begins with the record before `start`, which shows whether this is the log that was filed.
+        Ok(Self::Log(payer.client.follow(Position(start.0.saturating_sub(1))), start, has_pass))
+    }
+
+    /// There is none if it may read no watched wallet.
+    async fn statements(
+        start: Position,
+        payer: &Payer,
+        watchlist: &Watchlist,
+    ) -> Result<Option<Self>, FeedError> {
+        let (cursor, known) = watchlist.cursor().await?;
+        let is_due = |it: &WalletId| !is_call_id(it) && !watchlist.unwatched.contains(it);
+        let mut wallets = Vec::from_iter(known.wallets().filter(is_due));
+        match wallets.iter().find(|&&it| !payer.client.has_pass_for(it)) {
+            _ if !wallets.iter().any(|&it| payer.client.has_pass_for(it)) => return Ok(None),
+            Some(&wallet) => return Err(FeedError::Unreadable(wallet)),
+            None => {}
+        }
+        let mut keepers = payer.keepers();
+        keepers.retain(|&it| payer.client.has_pass_for(it));
+        wallets.extend(keepers.iter().filter(|it| !known.has(it)));
+        let follower = payer.client.follow_wallets(&wallets, start).with_unpaid_of(&keepers);
+        Ok(Some(Self::Wallets(follower.into(), cursor.last_watched)))
     }
 
     pub async fn next(
@@ -62,33 +103,27 @@ impl Source {
     ) -> Result<Reading, FeedError> {
         loop {
             match self {
-                Self::Log(follower, next) => match follower.try_next().await {
-                    Ok(records) => {
+                Self::Unchosen(start) => *self = Self::choose(*start, payer, watchlist).await?,
+                Self::Log(_, _, true) if !payer.client.has_members_pass() => {
+                    return Err(FeedError::PassEnded);
+                }
+                Self::Log(follower, next, _) => match timeout(RETRY_DELAY, follower.try_next())
+                    .await
+                {
+                    Err(_) => {}
+                    Ok(Ok(records)) => {
                         let marks = Vec::from_iter(records.iter().map(Bookmark::after));
                         let first = records.first().map_or(*next, |it| it.position);
                         *next = follower.position();
                         return Ok(Reading { marks, first, records, watched: None });
                     }
-                    Err(denial @ ReadError::Forbidden(_)) => {
-                        let (cursor, known) = watchlist.cursor().await?;
-                        let is_due =
-                            |it: &WalletId| !is_call_id(it) && !watchlist.unwatched.contains(it);
-                        let wallets = Vec::from_iter(known.wallets().filter(is_due));
-                        match wallets.iter().find(|&&it| !payer.client.has_pass_for(it)) {
-                            _ if !wallets.iter().any(|&it| payer.client.has_pass_for(it)) => {
-                                return Err(denial.into());
-                            }
-                            Some(&wallet) => return Err(FeedError::Unreadable(wallet)),
-                            None => {}
-                        }
-                        let (mut keepers, mut wallets) = (payer.keepers(), wallets);
-                        keepers.retain(|&it| payer.client.has_pass_for(it));
-                        wallets.extend(keepers.iter().filter(|it| !known.has(it)));
-                        let follower =
-                            payer.client.follow_wallets(&wallets, *next).with_unpaid_of(&keepers);
-                        *self = Self::Wallets(follower.into(), cursor.last_watched);
+                    Ok(Err(denial @ ReadError::Forbidden(_)))
+                        if !payer.client.has_members_pass() =>
+                    {
+                        watchlist.sidecar.note_reading_the_log(false).await?;
+                        *self = Self::statements(*next, payer, watchlist).await?.ok_or(denial)?;
                     }
-                    Err(error) => return Err(error.into()),
+                    Ok(Err(error)) => return Err(error.into()),
                 },
                 Self::Wallets(follower, watched) => match follower.try_next().await {
                     Ok(Stretch { end: Bookmark { block: None, .. }, .. }) => {}
@@ -120,8 +155,8 @@ impl Watchlist {
         let Some(&wallet) = wallets.into_iter().find(|&&it| !client.has_pass_for(it)) else {
             return Ok(());
         };
-        match client.log(Position(0), 1).await {
-            Ok(_) => Ok(()),
+        match client.check_log_access().await {
+            Ok(()) => Ok(()),
             Err(denial @ ReadError::Forbidden(_)) => Err(CallError::Forbidden(wallet, denial)),
             Err(error) => Err(CallError::Unchecked(error)),
         }

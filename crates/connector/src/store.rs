@@ -3,8 +3,6 @@
 //! Movements and the position up to which they were filed change in one transaction. That begins
 //! with a compare-and-set, so of two copies that have read the same records only one files them.
 
-use std::collections::HashMap;
-
 use serde::de::DeserializeOwned;
 use sqlx::{AssertSqlSafe, Row, query, query_scalar};
 use tidewater_client::Bookmark;
@@ -17,6 +15,8 @@ use crate::{Store, bookmarks, gaps};
 /// So many rows share a span of the index of references, which then takes 3 MB. Four times as many
 /// make filing half as dear again (journal/connector-volumes.md).
 const SPAN_ROWS: i64 = 1 << 16;
+/// No entry is added to a page that has so many bytes. A stranger's hold can make one of 200 kB.
+const PAGE_BYTES: usize = 4 << 20;
 const SPANS: &str = "WITH RECURSIVE spans (it) AS (SELECT min(span) FROM movements \
     UNION ALL SELECT it + 1 FROM spans WHERE it < (SELECT max(span) FROM movements)) SELECT it FROM spans";
 
@@ -45,6 +45,8 @@ pub(crate) struct Cursor {
     pub rewound: i64,
     /// How often it has gone back, for any reason.
     pub returns: i64,
+    /// How many losses the members had accepted by its last rewind.
+    pub losses: u64,
     /// The lowest position at which it is known to have stood.
     pub earliest: Position,
     /// Whether it is filing a stretch again that may have [gaps].
@@ -71,7 +73,7 @@ impl Store {
     /// It fails on the tables of an older release.
     pub(crate) async fn cursor(&self) -> sqlx::Result<Cursor> {
         let select = query(
-            "SELECT position, block, next_position, earliest, last_watched, rewound, doubted_until, differs_at, returns \
+            "SELECT position, block, next_position, earliest, last_watched, rewound, doubted_until, differs_at, returns, losses \
             FROM feed LEFT JOIN bookmarks ON true GROUP BY only_row, slot ORDER BY position DESC LIMIT 1",
         );
         let row = select.fetch_one(&self.readers).in_time().await?;
@@ -84,6 +86,7 @@ impl Store {
             last_watched: row.try_get(4)?,
             rewound: row.try_get(5)?,
             returns: row.try_get(8)?,
+            losses: row.try_get::<i64, _>(9)?.cast_unsigned(),
             is_doubted: row.try_get::<i64, _>(6)? > 0,
             differs_at: row.try_get::<Option<i64>, _>(7)?.map(|it| Position(it.cast_unsigned())),
         })
@@ -135,30 +138,7 @@ impl Store {
         change.commit().in_time().await.map(|()| true)
     }
 
-    /// For each position, the debit of its first leg, if that is filed under this reference.
-    pub(crate) async fn first_debits(
-        &self,
-        wanted: Vec<(Position, Reference)>,
-    ) -> sqlx::Result<Vec<Option<Movement>>> {
-        let numbers =
-            Vec::from_iter(wanted.iter().map(|it| it.0.0.cast_signed() * NUMBERS_PER_POSITION + 1));
-        let select = "SELECT number, reference, json FROM movements WHERE number IN (ROWS)";
-        let mut connection = self.readers.lend().in_time().await?;
-        let rows = for_rows(&mut connection, select, &numbers, 1, |to, it| to.bind(*it)).await?;
-        let rows = rows
-            .iter()
-            .map(|it| Ok((it.try_get::<i64, _>(0)?, it)))
-            .collect::<sqlx::Result<HashMap<_, _>>>()?;
-        let debit = |(number, (_, key)): (&i64, (_, Reference))| match rows.get(number) {
-            Some(row) if row.try_get::<String, _>(1)? == key.to_string() => {
-                Ok(movements_in(&row.try_get::<String, _>(2)?)?.into_iter().next())
-            }
-            _ => Ok(None),
-        };
-        numbers.iter().zip(wanted).map(debit).collect()
-    }
-
-    /// Up to `limit` entries, each with its number. Those beyond the cursor may have gaps between them.
+    /// Up to `limit` entries, each with its number, and fewer if they are long. Those beyond the cursor may have gaps between them.
     pub(crate) async fn entries<T: DeserializeOwned>(
         &self,
         filter: Filter,
@@ -190,9 +170,11 @@ impl Store {
         // The driver takes longer over each row than the database does, so they come as the lines of one.
         let text = format!(
             "SELECT COALESCE(string_agg(number || ' ' || json, '\n'), '') FROM (\
-            SELECT number, json FROM movements WHERE number > $1{} \
+            SELECT number, (SELECT json FROM movements WHERE number = sized.number) AS json FROM (\
+            SELECT number, sum(bytes) OVER (ORDER BY number) - bytes AS earlier FROM (\
+            SELECT number, octet_length(json) AS bytes FROM movements WHERE number > $1{} \
             AND number <= {NUMBERS_PER_POSITION} * (SELECT next_position FROM feed GROUP BY only_row) \
-            GROUP BY number ORDER BY number LIMIT $2) AS page",
+            GROUP BY number ORDER BY number LIMIT $2) AS listed) AS sized WHERE earlier < {PAGE_BYTES}) AS page",
             terms.concat()
         );
         let select = query(AssertSqlSafe(text)).bind(filter.after).bind(limit as i64);

@@ -44,8 +44,8 @@ pub struct Connect {
     /// The folder for the copies of the wallets' books [default: `outbox`, beside the handovers].
     #[arg(long, env = "TIDEWATER_OUTBOX", value_name = "FOLDER")]
     outbox: Option<PathBuf>,
-    /// Read only this last stretch of time of the books, such as `35d`. An older key is then paid again
-    /// if the outbox lacks it. It does not apply to a database with an earlier release's payments [default: all].
+    /// When the outbox first meets a wallet, read only this last stretch of time of its book, such as `35d`. An older
+    /// key can then be paid again. It does not apply to a database with an earlier release's payments [default: all].
     #[arg(long, env = "TIDEWATER_HORIZON", value_name = "TIME")]
     #[arg(value_parser = tidewater_protocol::parse_duration)]
     horizon: Option<Duration>,
@@ -276,10 +276,12 @@ async fn rewind(
     position: Position,
     output: Output,
 ) -> anyhow::Result<Ending> {
+    // A loss that becomes known later must stop the feed again.
+    let losses = client.network().committee().configuration().accepted_losses();
     let sound =
         watchlist.undone_from(client).await?.context("the log has all that the feed has filed")?;
     ensure!(position == sound, "the feed must go back to position {sound}, and not to {position}");
-    watchlist.rewind(position).await?;
+    watchlist.rewind(position, losses).await?;
     let text = format!("The feed goes on from position {position}.");
     output.show(&json!({ "next_position": position.0 }), text)?;
     Ok(Ending::Success)

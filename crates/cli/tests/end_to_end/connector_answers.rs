@@ -32,6 +32,16 @@ fn settled(mut call: impl FnMut() -> (u16, Value)) -> (u16, Value) {
     answer
 }
 
+/// What the release's look-up said. That called a hold applied.
+fn found_before(call: &Value) -> Value {
+    let mut found = call["found"].clone();
+    if call["path"] == "holds" {
+        let reason = format!("this key has placed a hold, by {}", found["id"].as_str().unwrap());
+        (found["status"], found["reason"]) = ("held".into(), reason.into());
+    }
+    found
+}
+
 fn repeat(connector: &Connector, call: &Value) {
     let [path, key] = ["path", "key"].map(|it| call[it].as_str().unwrap());
     let (status, answer) = settled(|| connector.order(path, key, call["body"].clone()));
@@ -41,9 +51,9 @@ fn repeat(connector: &Connector, call: &Value) {
         (&call["status"], &call["answer"]["status"]),
         "{key}: {answer}"
     );
-    assert_eq!(found["status"], call["found"]["status"], "{key}");
+    assert_eq!(found["status"], found_before(call)["status"], "{key}");
     if status == 200 {
-        assert_eq!((&answer, &found), (&call["answer"], &call["found"]), "{key}");
+        assert_eq!((&answer, &found), (&call["answer"], &found_before(call)), "{key}");
     }
 }
 
@@ -173,7 +183,7 @@ fn repeat_as_its_wallet(folder: &Folder, connector: &Connector, call: &Value) {
     let alice = folder.wallet(ALICE).id().to_string();
     let from = call["body"]["from"].as_str().unwrap_or(&alice);
     let found = settled(|| connector.call(&format!("payments?reference={key}&from={from}"), None));
-    assert_eq!(found.1, call["found"], "{key}");
+    assert_eq!(found.1, found_before(call), "{key}");
 }
 
 #[test]

@@ -228,7 +228,15 @@ fn three_firms_pay_at_once_and_only_they_learn_the_details() {
     corridor.restart(US, "");
     assert_eq!(corridor.pay(US, "R-1", remittance()), paid);
     let other = with(remittance(), "details", json!({ "creditor.name": "Mallory" }));
-    corridor.assert_fails(US, "R-1", other, 409, "other contents");
+    // Another secret would give the same details another hash.
+    corridor.assert_fails(US, "R-1", other, 422, "has been applied");
+    corridor.assert_fails(
+        US,
+        "R-1",
+        with(remittance(), "amount", json!("11")),
+        409,
+        "other contents",
+    );
     corridor.assert_pesos(17_050);
 
     // The provider's own key of that name is still free, and a copied hash is not taken for an accepted one.
@@ -290,12 +298,36 @@ fn an_unlisted_bic_gets_no_final_answer_and_its_key_can_still_be_looked_up() {
 
     corridor.publish(json!([corridor.entries()[US]]), "");
     corridor.restart(US, "");
-    corridor.assert_fails(US, "PAID", remittance(), 422, "not in the directory");
+    corridor.assert_fails(US, "PAID", remittance(), 422, "has been applied");
+    corridor.assert_fails(US, "FREE", remittance(), 422, "not in the directory");
     assert_eq!(corridor.firm(US).call("payments?reference=PAID", None).1["id"], paid["id"]);
     corridor.assert_pesos(17_050);
 }
 
 /// The bank refuses what it takes for a duplicate, while an order that it has signed is on its way.
+#[test]
+fn a_repeat_is_told_of_its_payment_after_the_directory_or_the_secret_has_changed() {
+    let corridor = Corridor::new();
+    let paid = corridor.pay(US, "PAID", remittance());
+    let check = |connector: &Connector| {
+        let (code, answer) = connector.order("payments", "PAID", remittance());
+        assert_eq!((code, &answer["status"], &answer["id"]), (422, &paid["status"], &paid["id"]));
+        let batch = json!([{ "reference": "PAID", "payment": remittance() }]);
+        let item = connector.call("payments/batch", Some(batch)).1[0].take();
+        assert_eq!([&item["status"], &item["first"]], ["refused", "applied"]);
+    };
+    let secret = format!("--details-secret {SECRET}");
+    for other in [format!("--details-secret {}", "B".repeat(32)), String::new()] {
+        check(&Connector::start(&corridor.folder, &corridor.options(US).replace(&secret, &other)));
+    }
+    let mut entries = corridor.entries();
+    entries[MX]["wallet"] = json!(corridor.folder.wallet(&key_file("bob")).id());
+    corridor.publish(entries, "");
+    check(corridor.firm(US));
+    corridor.publish(corridor.entries(), "");
+    assert_eq!(corridor.pay(US, "PAID", remittance()), paid);
+}
+
 #[test]
 fn a_refusal_that_comes_after_the_payment_does_not_hide_it() {
     let corridor = Corridor::new();
@@ -394,7 +426,7 @@ fn refunds_never_add_up_to_more() {
         "no such payment",
     );
     corridor.restart(MX, "--horizon 1ms");
-    corridor.assert_fails(MX, "WRONG", refund(&second, "1"), 422, "--horizon");
+    assert_eq!(corridor.pay(MX, "SHORT", refund(&first, "0.01"))["reason"], "AM09");
     corridor.restart(MX, "");
     assert_eq!(corridor.pay(MX, "WRONG", refund(&second, "100"))["status"], "applied");
 }

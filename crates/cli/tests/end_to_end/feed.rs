@@ -769,7 +769,9 @@ fn among_several_payees_only_the_one_that_the_memo_names_has_the_customer() {
             assert_eq!(movements.len(), 1 + amounts.len() * if payer == middle { 2 } else { 1 });
             for it in movements {
                 let paid = &it[if it["side"] == "credit" { "wallet" } else { "counterparty" }];
-                let customer = (paid.as_str() == named.as_deref()).then_some("007");
+                // Nothing tells several legs to one wallet apart.
+                let customer =
+                    (paid.as_str() == named.as_deref() && amounts.len() == 1).then_some("007");
                 assert_eq!(it["customer"].as_str(), customer, "{it}");
             }
         }
@@ -787,7 +789,7 @@ fn a_holds_own_terms_say_whose_customer_its_settlement_pays() {
         let (client, from) = (folder.client(), alice.id());
         let submit = async |action| {
             let order = client.order_for(vec![Signatory::first_key_of(from)], action).await;
-            let order = Order { memo: "customer:007-84".into(), ..order }.unsigned().unwrap();
+            let order = Order { memo: "customer:007-84 leg:1".into(), ..order }.unsigned().unwrap();
             client.submit(alice.cosign(&order).unwrap()).await.unwrap().entry().id
         };
         for first in [bob, carol] {

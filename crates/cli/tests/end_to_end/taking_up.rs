@@ -86,7 +86,7 @@ fn a_database_whose_release_has_left_out_a_wallets_first_credit_stops() {
     after_a_credit_to(&folder, CAROL, "");
     drop(with_carol(&folder, ""));
     let undo = "DELETE FROM unproven; DROP TABLE surveyed; ALTER TABLE feed DROP returns; \
-        UPDATE feed SET steps = 15";
+        ALTER TABLE feed DROP losses; UPDATE feed SET steps = 15";
     let script = format!("import sqlite3; sqlite3.connect('connector.db').executescript('{undo}')");
     shell(&folder, &format!("python3 -c \"{script}\""));
     wait_for_a_stop(&with_carol(&folder, ""), "watched/unproven");

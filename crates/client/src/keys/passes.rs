@@ -6,7 +6,9 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_protocol::{BoundPass, NetworkId, Pass, Scope, Timestamp, WalletId, WalletKey};
+use tidewater_protocol::{
+    BoundPass, Committee, NetworkId, Pass, PublicKey, Scope, Timestamp, WalletId, WalletKey,
+};
 use tonic::Request;
 
 use crate::{Client, Network, SignError, Signer, Validator};
@@ -23,7 +25,9 @@ const RENEWAL_WAIT: Duration = Duration::from_secs(5);
 impl Client {
     /// Shows this pass with every read that it covers, in place of any earlier one of its scope.
     pub fn show_pass(&self, pass: Pass) {
-        self.directory().passes.sources.lock().insert(pass.scope(), Source { pass, renewal: None });
+        let signer = pass.signer(self.network().committee().network());
+        let source = Source { pass, signer, renewal: None };
+        self.directory().passes.sources.lock().insert(pass.scope(), source);
     }
 
     /// Reads this wallet's data with its own signing key or recovery key, from now on.
@@ -35,7 +39,11 @@ impl Client {
     pub fn read_with(&self, wallet: WalletId, signer: &Signer) -> Result<(), SignError> {
         let (network, now) = (self.network().committee().network(), SystemTime::now().into());
         let pass = sign(network, Scope::Wallet(wallet), signer, now)?;
-        let source = Source { pass, renewal: Some(Renewal::new(signer.clone(), now)) };
+        let source = Source {
+            pass,
+            signer: Some(signer.id()),
+            renewal: Some(Renewal::new(signer.clone(), now)),
+        };
         self.directory().passes.sources.lock().insert(pass.scope(), source);
         self.pay_as(wallet);
         Ok(())
@@ -62,12 +70,15 @@ impl Client {
         Some(sources.get(&Scope::Wallet(wallet))?.renewal.as_ref()?.signer.clone())
     }
 
-    /// Whether it has this wallet's pass, or a member's.
+    /// Whether it has this wallet's pass, or a member's that holds.
     pub fn has_pass_for(&self, wallet: WalletId) -> bool {
-        self.directory()
-            .passes
-            .covering(&[Scope::Wallet(wallet)], self.network().committee().network())
-            .is_some()
+        self.directory().passes.sources.lock().contains_key(&Scope::Wallet(wallet))
+            || self.has_members_pass()
+    }
+
+    /// Whether it has a pass for the whole ledger that has not expired, from a member of the newest known epoch.
+    pub fn has_members_pass(&self) -> bool {
+        self.directory().passes.has_members(&self.network().committee())
     }
 }
 
@@ -85,7 +96,7 @@ impl Validator {
     pub(crate) fn request_as<T>(&self, scopes: &[Scope], message: T) -> Request<T> {
         let (mut request, committee) =
             (self.connection.request(message), self.connection.network.committee());
-        if let Some(pass) = self.connection.passes.covering(scopes, committee.network()) {
+        if let Some(pass) = self.connection.passes.covering(scopes, &committee) {
             let digits = match self.connection.network.has_bound_passes() {
                 Some(false) => pass.to_string(),
                 _ => self.bind(pass).to_string(),
@@ -102,7 +113,7 @@ impl Validator {
         let pass = self
             .connection
             .passes
-            .covering(&[Scope::Wallet(wallet)], self.connection.network.committee().network());
+            .covering(&[Scope::Wallet(wallet)], &self.connection.network.committee());
         pass.filter(|it| it.scope() != Scope::Ledger).map(|it| self.bind(it))
     }
 
@@ -123,6 +134,8 @@ pub(crate) struct Passes {
 
 struct Source {
     pass: Pass,
+    /// The key that has signed it, if that is sound.
+    signer: Option<PublicKey>,
     renewal: Option<Renewal>,
 }
 
@@ -140,18 +153,28 @@ impl Renewal {
 }
 
 impl Passes {
-    /// A member's pass, or else that of the first of `scopes` that has one. An expired one comes
-    /// last, and is shown only so that the refusal names the cause.
-    pub fn covering(&self, scopes: &[Scope], network: NetworkId) -> Option<Pass> {
+    /// A member's pass, or else that of the first of `scopes` that has one. One that has expired, or whose
+    /// member has left, comes last, and is shown only so that the refusal names the cause.
+    pub fn covering(&self, scopes: &[Scope], committee: &Committee) -> Option<Pass> {
         let now = Timestamp::from(SystemTime::now());
         let scopes = [Scope::Ledger].into_iter().chain(scopes.iter().copied());
-        let held = scopes.filter_map(|scope| self.newest(scope, network, now));
-        held.min_by_key(|pass| pass.expiry() < now)
+        let held = scopes.filter_map(|scope| self.newest(scope, committee.network(), now));
+        held.min_by_key(|pass| match pass.scope() {
+            Scope::Ledger => !self.has_members(committee),
+            _ => pass.expiry() < now,
+        })
+    }
+
+    fn has_members(&self, committee: &Committee) -> bool {
+        self.sources.lock().get(&Scope::Ledger).is_some_and(|it| {
+            it.pass.expiry() >= SystemTime::now().into()
+                && it.signer.is_some_and(|key| committee.configuration().member(key).is_some())
+        })
     }
 
     fn newest(&self, scope: Scope, network: NetworkId, now: Timestamp) -> Option<Pass> {
         let mut sources = self.sources.lock();
-        let Source { pass, renewal } = sources.get_mut(&scope)?;
+        let Source { pass, renewal, .. } = sources.get_mut(&scope)?;
         let Some(Renewal { signer, tried, open }) = renewal else { return Some(*pass) };
         let pause = if pass.expiry() < now && open.is_none() { LATE_RENEWAL } else { RENEWAL };
         let mut wait = Duration::ZERO;
@@ -200,8 +223,11 @@ mod tests {
             _ => Ok(key.signature(message).into()),
         });
         let (passes, pass) = (Passes::default(), sign(network, scope, &signer, Timestamp(0)));
-        let source =
-            Source { pass: pass.unwrap(), renewal: Some(Renewal::new(signer, Timestamp(0))) };
+        let source = Source {
+            pass: pass.unwrap(),
+            signer: None,
+            renewal: Some(Renewal::new(signer, Timestamp(0))),
+        };
         passes.sources.lock().insert(scope, source);
         let states = [11.0, 13.0, 14.0, 60.0, 60.01, 60.1, 61.0, 200.0, 201.0].map(|hours| {
             let now = Timestamp((hours * 3.6e9) as u64);

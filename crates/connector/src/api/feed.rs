@@ -153,7 +153,7 @@ struct Search {
     reference: Option<String>,
 }
 
-/// Read up to 1,000 movements, oldest first.
+/// Read up to 1,000 entries, oldest first. A page of long ones has fewer, in about 4 MiB.
 #[utoipa::path(
     get, path = "/v1/movements", tag = "feed", params(Search),
     responses(
@@ -173,11 +173,16 @@ async fn movements(
     };
     feed.condition.check_movements().await.map_err(unavailable)?;
     check_complete(&feed).await?;
+    // A search that finds nothing must move on too, or pruning would overtake its reader.
+    let searched = match wallet.is_some() || reference.is_some() {
+        true => Progress::from(feed.store.cursor().await?.next_position).after,
+        false => i64::MIN,
+    };
     let entries = feed.store.entries(filter, MAX_PAGE_MOVEMENTS).await?;
     if let Some(after) = after {
         check_after(&feed, after).await?;
     }
-    let next = entries.last().map_or(after.unwrap_or(0), |it| it.0);
+    let next = entries.last().map_or(after.unwrap_or(0).max(searched), |it| it.0);
     let mut page = Page { next, ..Page::default() };
     entries.into_iter().flat_map(|it| it.1).for_each(|it| page.push(it));
     Ok(Json(page))
@@ -225,7 +230,7 @@ async fn check_after(feed: &FeedState, after: i64) -> Result<(), Problem> {
     get, path = "/v1/status", tag = "feed",
     responses(
         (status = OK, description = "Its position", body = Progress),
-        (status = SERVICE_UNAVAILABLE, description = "It stands still or is behind, and why", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = "It stands still or is behind, or a key signs no more, and why", body = Problem),
         (status = "default", description = "The call failed", body = Problem),
     ),
 )]
@@ -234,7 +239,7 @@ async fn status(State(feed): State<FeedState>) -> Result<Json<Progress>, Problem
 }
 
 pub(super) async fn progress(feed: &FeedState) -> Result<Progress, Problem> {
-    feed.condition.check_feed().map_err(unavailable)?;
+    feed.payer.lockouts.check().and(feed.condition.check_feed()).map_err(unavailable)?;
     check_complete(feed).await?;
     let mut progress = Progress::from(feed.store.cursor().await?.next_position);
     let at = |why| unavailable(format!("at position {}, {why}", progress.next_position));

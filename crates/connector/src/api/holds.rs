@@ -62,14 +62,14 @@ async fn place_hold(
         Problem::invalid("`expires_in` must be a time such as 4h, of at most 30d")
     })?;
     let expiry = hold_life::expiry(payer.client.now_for_holds().await, life);
-    let resolver = resolver.map(|it| parse_wallet(&payer, &it)).transpose()?;
+    let mut extras = Extras { life: Some(life), ..Extras::default() };
+    let resolver = resolver.map(|it| parse_wallet(&payer, &it, &mut extras)).transpose()?;
     let (instruction, extras) = payment
-        .instruction(&payer, Key::of(&headers)?, |legs| {
+        .instruction(&payer, Key::of(&headers)?, extras, |legs| {
             let resolver = resolver.unwrap_or(legs[0].from);
             Action::Hold { terms: HoldTerms { legs, resolver, expiry, lock }.into() }
         })
         .await?;
-    let extras = Extras { life: Some(life), ..extras };
     answer(payer.start_with(instruction, extras, Instant::now()).await.await)
 }
 

@@ -14,20 +14,20 @@ use std::sync::Arc;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
-use axum::http::header::{AUTHORIZATION, CACHE_CONTROL};
-use axum::middleware::{Next, from_fn_with_state, map_response};
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing};
 use serde::Serialize;
 use tidewater_client::ReadError;
-use tidewater_protocol::{Digest, Reference};
+use tidewater_protocol::{Digest, Reference, TransferId};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 
 pub(crate) use self::feed::FeedState;
 use crate::calls::CallError;
-use crate::{Failure, FeedError, Payer};
+use crate::{Failure, FeedError, Payer, Status};
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Tidewater connector"), security(("token" = [])))]
@@ -36,7 +36,7 @@ struct Header;
 pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router {
     let (calls, mut document) = OpenApiRouter::with_openapi(Header::openapi())
         .merge(feed::routes().with_state(feed.clone()))
-        .merge(lookups::routes(feed.clone()))
+        .merge(lookups::routes().with_state(payer.clone()))
         .merge(balances::routes(payer.clone()))
         .merge(holds::routes().with_state(payer.clone()))
         .merge(corridor::routes().with_state(payer.clone()))
@@ -46,13 +46,7 @@ pub(crate) fn routes(feed: FeedState, payer: Arc<Payer>, token: &str) -> Router 
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     let guard = from_fn_with_state(Digest::sha256(token.as_bytes()), authenticate);
     let routes = calls.layer(guard).route("/v1/openapi.json", routing::get(Json(document)));
-    let routes = monitoring::watching(routes.merge(corridor::for_other_firms(payer)), feed);
-    routes.layer(map_response(forbid_caching))
-}
-
-/// Each answer is private, or soon out of date.
-async fn forbid_caching(response: Response) -> impl IntoResponse {
-    ([(CACHE_CONTROL, "no-store")], response)
+    monitoring::watching(routes.merge(corridor::for_other_firms(payer)), feed)
 }
 
 /// Tokens are compared by their hashes, so timing tells nothing about them.
@@ -82,13 +76,22 @@ fn parse_reference(text: &str) -> Result<Reference, Problem> {
 #[derive(Serialize, ToSchema)]
 struct Problem {
     #[serde(skip)]
-    status: StatusCode,
+    code: StatusCode,
     message: String,
+    /// Only if the key is used, and today's directory or secret cannot show whether by this very order:
+    /// what has become of the first order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    status: Option<Status>,
+    /// That order's id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, nullable = false)]
+    id: Option<TransferId>,
 }
 
 impl Problem {
-    fn new(status: StatusCode, message: impl Into<String>) -> Self {
-        Self { status, message: message.into() }
+    fn new(code: StatusCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), status: None, id: None }
     }
 
     fn invalid(message: impl Into<String>) -> Self {
@@ -153,6 +156,6 @@ impl From<sqlx::Error> for Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        (self.status, Json(self)).into_response()
+        (self.code, Json(self)).into_response()
     }
 }

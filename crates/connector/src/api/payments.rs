@@ -22,6 +22,7 @@ use utoipa_axum::routes;
 use super::Problem;
 use super::key::Key;
 use crate::corridor::{Bic, Code, Details, MAX_BYTES, Sealed, Tags};
+use crate::payee::words_for;
 use crate::payer::Extras;
 use crate::payment::CANCELLED;
 use crate::{Instruction, Payee, Payer, Payment, Status};
@@ -84,6 +85,7 @@ impl NewPayment {
         self,
         payer: &Payer,
         key: Key,
+        mut extras: Extras,
         action: impl FnOnce(Vec<Leg>) -> Action,
     ) -> Result<(Instruction, Extras), Problem> {
         let Self { from, to, amount, currency, more_legs, memo, details, refund_of, reason } = self;
@@ -96,43 +98,61 @@ impl NewPayment {
         let (mut legs, mut payee) = (Vec::new(), None);
         let more = more_legs.into_iter().map(|it| (Some(it.from), it.to, it.amount, it.currency));
         for (from, to, amount, currency) in [(None, to, amount, currency)].into_iter().chain(more) {
-            let from = from.map_or(Ok(wallet), |it| parse_wallet(payer, &it))?;
-            let (to, amount) =
-                (parse_payee(payer, &to)?, parse_amount(payer, currency, &amount).await?);
+            let from = from.map_or(Ok(wallet), |it| parse_wallet(payer, &it, &mut extras))?;
+            let to = parse_payee(payer, &to, &mut extras)?;
+            let amount = parse_amount(payer, currency, &amount).await?;
             legs.push(Leg { from, to: to.wallet, currency, amount });
-            if to.has_customer() && payee.replace(to).is_some() {
+            if to.has_customer() && payee.replace((to, legs.len() - 1)).is_some() {
                 return Err(Problem::invalid("only one leg can name a customer"));
             }
         }
-        let seal = |details| {
-            let exchange =
-                payer.exchange.as_ref().ok_or("`details` need a connector with --directory")?;
-            exchange.seal(key.reference, details)
-        };
-        let sealed =
-            details.map(check_size).transpose()?.map(seal).transpose().map_err(Problem::invalid)?;
+        if let Some(details) = details.map(check_size).transpose()? {
+            extras.derived.memo = true;
+            let exchange = payer.exchange.as_ref();
+            let exchange = exchange.ok_or("`details` need a connector with --directory".into());
+            match exchange.and_then(|it| it.seal(key.reference, details)) {
+                Ok(sealed) => extras.sealed = Some(sealed),
+                Err(why) => extras.fault = Some(why),
+            }
+        }
+        if refund_of.is_none() && Tags::of(memo.as_bytes()).refund.is_some() {
+            let why = "the memo has a word `refund:ID:CODE`, which only `refund_of` may put there";
+            extras.fault = Some(why.into());
+        }
         let refund = refund_of.map(|it| (it, reason.unwrap_or_default()));
-        let tags = Tags { refund, details: sealed.as_ref().map(Sealed::hash) };
-        let bank = payee.iter().filter(|_| legs.len() > 1).map(|it| format!("at:{}", it.wallet));
-        let words = bank.chain(tags.words()).chain(Some(memo).filter(|it| !it.is_empty()));
-        let memo = payee.iter().fold(Vec::from_iter(words).join(" "), |text, it| it.memo(text));
-        Ok((key.instruction(wallet, action(legs), memo.into()), Extras { life: None, sealed }))
+        let tags = Tags { refund, details: extras.sealed.as_ref().map(Sealed::hash) };
+        let place = Vec::from_iter(payee.iter().flat_map(|it| words_for(&legs, it.1)));
+        // An earlier release has written no leg's number.
+        extras.derived.memo |= place.len() > 1;
+        let words =
+            place.into_iter().chain(tags.words()).chain(Some(memo).filter(|it| !it.is_empty()));
+        let memo = payee.iter().fold(Vec::from_iter(words).join(" "), |text, it| it.0.memo(text));
+        Ok((key.instruction(wallet, action(legs), memo.into()), extras))
     }
 }
 
-fn parse_payee(payer: &Payer, text: &str) -> Result<Payee, Problem> {
-    let payee = match Bic::try_from(text.to_owned()) {
-        Ok(bic) => payer.directory().named(&bic).map(|it| Payee::of(it.wallet, &[])),
-        Err(why) if !text.to_ascii_lowercase().starts_with("tw1") => {
-            Err(format!("{}, and {why}", AddressError::Shape))
+/// A BIC that is not listed is a fault only if the key is free, since it may have been listed before.
+fn parse_payee(payer: &Payer, text: &str, extras: &mut Extras) -> Result<Payee, Problem> {
+    match Bic::try_from(text.to_owned()) {
+        Ok(bic) => {
+            extras.derived.wallets = true;
+            let wallet = payer.directory().named(&bic).map(|it| it.wallet);
+            let wallet = wallet.map_err(|why| extras.fault = Some(why));
+            Ok(Payee::of(wallet.unwrap_or(WalletId::NOBODY), &[]))
         }
-        Err(_) => text.parse(),
-    };
-    payee.map_err(Problem::invalid)
+        Err(why) if !text.to_ascii_lowercase().starts_with("tw1") => {
+            Err(Problem::invalid(format!("{}, and {why}", AddressError::Shape)))
+        }
+        Err(_) => text.parse().map_err(Problem::invalid),
+    }
 }
 
-pub(super) fn parse_wallet(payer: &Payer, text: &str) -> Result<WalletId, Problem> {
-    let named = Some(parse_payee(payer, text)?).filter(|it| !it.has_customer());
+pub(super) fn parse_wallet(
+    payer: &Payer,
+    text: &str,
+    extras: &mut Extras,
+) -> Result<WalletId, Problem> {
+    let named = Some(parse_payee(payer, text, extras)?).filter(|it| !it.has_customer());
     named
         .map(|it| it.wallet)
         .ok_or_else(|| Problem::invalid("only a payee has a customer's number"))
@@ -154,15 +174,16 @@ pub(super) async fn parse_amount(
 
 /// Only a receipt is a success, so that a client's usual retries do the right thing.
 pub(super) fn answer(payment: Payment) -> Result<Json<Payment>, Problem> {
-    let (status, advice) = match payment.status {
+    let (code, advice) = match payment.status {
         Status::Applied | Status::Rejected | Status::Cancelled => return Ok(Json(payment)),
-        Status::Conflict => (StatusCode::CONFLICT, ""),
+        Status::Conflict | Status::Held => (StatusCode::CONFLICT, ""),
         Status::Refused => (StatusCode::UNPROCESSABLE_ENTITY, ""),
         Status::Expired | Status::Pending => {
             (StatusCode::SERVICE_UNAVAILABLE, "; repeat the call with the same key")
         }
     };
-    Err(Problem::new(status, payment.reason.unwrap_or_default() + advice))
+    let problem = Problem::new(code, payment.reason.unwrap_or_default() + advice);
+    Err(Problem { status: payment.first, id: payment.first.and(payment.id), ..problem })
 }
 
 /// Pay, and wait for the outcome. After any doubt, repeat the call with the same key.
@@ -178,8 +199,10 @@ async fn pay(
     headers: HeaderMap,
     body: Result<Json<NewPayment>, JsonRejection>,
 ) -> Result<Json<Payment>, Problem> {
-    let (instruction, extras) =
-        body?.0.instruction(&payer, Key::of(&headers)?, |legs| Action::Pay { legs }).await?;
+    let (instruction, extras) = body?
+        .0
+        .instruction(&payer, Key::of(&headers)?, Extras::default(), |legs| Action::Pay { legs })
+        .await?;
     answer(payer.start_with(instruction, extras, Instant::now()).await.await)
 }
 
@@ -205,12 +228,13 @@ async fn pay_batch(
 ) -> Result<Json<Vec<Payment>>, Problem> {
     let mut instructions = Vec::new();
     for (index, BatchItem { reference, payment }) in body?.0.into_iter().enumerate() {
-        let of_item = |it: Problem| match it.status.is_client_error() {
+        let of_item = |it: Problem| match it.code.is_client_error() {
             true => Problem::invalid(format!("item {index}: {}", it.message)),
             false => it,
         };
         let key = Key::parse(&reference).map_err(of_item)?;
-        let instruction = payment.instruction(&payer, key, |legs| Action::Pay { legs });
+        let instruction =
+            payment.instruction(&payer, key, Extras::default(), |legs| Action::Pay { legs });
         instructions.push(instruction.await.map_err(of_item)?);
     }
     // Each wallet's items wait only for that wallet's signer.
@@ -240,7 +264,7 @@ struct Cancellation {
     post, path = "/v1/payments/cancel", tag = "payments", params(Key), request_body = Cancellation,
     responses(
         (status = OK, description = "It is cancelled, or was applied or rejected before", body = Payment),
-        (status = "default", description = "503: repeat the call", body = Problem),
+        (status = "default", description = "409: a hold or another order has the key. 503: repeat the call", body = Problem),
     ),
 )]
 async fn cancel(
@@ -251,8 +275,7 @@ async fn cancel(
     let (key, wallet) =
         (Key::of(&headers)?, payer.canceller(body?.from).map_err(Problem::invalid)?);
     let note = key.instruction(wallet, Action::Note, CANCELLED.into());
-    let (reference, noted) = (note.reference, payer.start(note).await.await);
-    answer(payer.find(wallet, reference, Instant::now()).await?.unwrap_or(noted))
+    answer(payer.start(note).await.await)
 }
 
 #[derive(Serialize)]

@@ -11,8 +11,8 @@ use futures_util::future::try_join_all;
 use itertools::Itertools;
 use tidewater_client::{Client, OutboxAnswer, OutboxError, ReadError, Resolution, Search};
 use tidewater_protocol::{
-    Action, BookClaim, Currency, Digest, Leg, Order, Outcome, Position, Reference, Timestamp,
-    Transfer, TransferId, WalletId,
+    Action, BookClaim, Currency, Digest, Leg, Order, Outcome, Position, Reference, Transfer,
+    TransferId, WalletId,
 };
 
 use super::{Code, Refusal, Tags};
@@ -52,7 +52,6 @@ impl Refunds {
 pub(super) struct Credit {
     id: TransferId,
     position: Position,
-    time: Timestamp,
     wallet: WalletId,
     currency: Currency,
     total: u128,
@@ -119,11 +118,6 @@ impl Payer {
         began: std::time::Instant,
     ) -> Result<OutboxAnswer, Failure> {
         let credit = self.credit(original, &order.action).await?;
-        let age = self.client.now().await.since(credit.time);
-        if self.horizon.is_some_and(|it| it <= age) {
-            let why = "is older than --horizon, so its refunds may not be known";
-            return Err(Failure::Invalid(format!("{original} {why}")));
-        }
         let turns = || self.refunds.turns.lock().expect("nothing panics with it");
         let turn = turns().entry(original).or_default().clone();
         let paying = async {
@@ -170,8 +164,12 @@ impl Payer {
         let (payment, receipt) =
             found.ok_or_else(|| invalid("no such payment has been applied"))?;
         let paid = Vec::from_iter(payment.legs());
-        let credits =
-            paid.iter().enumerate().filter(|it| it.1.to == wallet && it.1.currency == currency);
+        let is_credit = |it: &Leg| {
+            it.to == wallet
+                && it.currency == currency
+                && ![wallet, WalletId::HELD].contains(&it.from)
+        };
+        let credits = paid.iter().enumerate().filter(|it| is_credit(it.1));
         let total = credits.clone().map(|it| u128::from(it.1.amount)).sum();
         let from_sender = credits.filter(|it| sender_of(&paid, it.0) == sender);
         let from_sender = from_sender.map(|it| u128::from(it.1.amount)).sum();
@@ -180,9 +178,9 @@ impl Payer {
                 "the first leg must be in a currency that it brought you, and the last must go to its sender",
             ));
         }
-        let (position, time) = (receipt.entry().position, receipt.results.statement.timestamp);
+        let position = receipt.entry().position;
         let series = Series::all_of(&payment, currency);
-        Ok(Credit { id, position, time, wallet, currency, total, from_sender, series })
+        Ok(Credit { id, position, wallet, currency, total, from_sender, series })
     }
 
     /// The claim of the first free number, and the refunds so far.
@@ -191,7 +189,7 @@ impl Payer {
         credit: &Credit,
         known: &mut Amounts,
     ) -> Result<(BookClaim, Vec<Refund>), ReadError> {
-        let book = self.outbox.book(credit.wallet);
+        let book = self.outbox.whole_book(credit.wallet).await?;
         book.catch_up().await?;
         let (mut next, mut holders) = (None, BTreeMap::new());
         for series in &credit.series {

@@ -7,3 +7,6 @@ DELETE FROM surveyed;
 
 -- How often the feed has gone back. Whoever has read its movements before that may lack some.
 ALTER TABLE feed ADD COLUMN returns BIGINT NOT NULL DEFAULT 0;
+
+-- How many losses the members had accepted when the feed was last rewound.
+ALTER TABLE feed ADD COLUMN losses BIGINT NOT NULL DEFAULT 0;

@@ -34,7 +34,6 @@ impl Connectors {
 impl Program for Connectors {
     fn can_run(scenario: &Scenario) -> bool {
         !scenario.needs.iter().any(|it| it == "legs" || it == "cut_off")
-            && scenario.name != "a hold is no payment"
     }
 
     fn run(&self, world: &World, step: &Step) -> Answer {
