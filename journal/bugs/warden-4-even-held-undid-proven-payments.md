@@ -8,6 +8,6 @@
 
 **Fix.** The command no longer gives that advice. It resets the mark, and has the members prove the cut anew (S12), which undoes nothing. A rebuild also takes an ending's proofs for blocks that a chunk has brought.
 
-**Test.** None in the suite yet: the case takes 30 MB of batches and a slow disk. It was checked by the script that found it.
+**Test.** `a3_an_older_endings_proofs_are_taken_for_the_blocks_of_an_unsealed_chunk`. The new advice was checked on real processes, by the script that found this.
 
 **Cost.** One more start of all members.

@@ -56,7 +56,7 @@ impl Node {
         hooks: Hooks,
         before_joining: impl FnOnce() -> std::io::Result<T>,
     ) -> Result<(Self, T), NodeError> {
-        let (mut identity, mut opening) = Identity::read(config)?;
+        let ((mut identity, mut opening), newest) = (Identity::read(config)?, hooks.newest_version);
         opening.wrap = Some(hooks.first_ledger);
         let founding = identity.seat_in(Epochs::new(identity.founders.clone()));
         // The folder's lock comes before the ports, because it tells a second process more.
@@ -83,7 +83,6 @@ impl Node {
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
         let turn = TurnFile::open(&config.data, clock.now().ledger)?;
         restored.carryover.hold_turn_until(turn.ends_at().map(|it| clock.now().uptime_at(it)));
-        let newest = hooks.newest_version;
         let mut machines = machines(config, hooks.machine, newest, &identity);
         let memory = memory.for_epoch(&seat.epochs, guests, restored.executed_timestamp);
         let machine = machines.make(&seat, &memory, restored, clock.now());

@@ -10,7 +10,7 @@ use tidewater_signer::Request;
 use tidewater_storage::{Folder, Store};
 
 use crate::archiving::Archiving;
-use crate::identity::Identity;
+use crate::identity::{Identity, Seat};
 use crate::node::open_store;
 use crate::recovery::accepted_loss::AcceptedLoss;
 use crate::recovery::incomplete::{drop_incomplete, voting_record};
@@ -101,17 +101,7 @@ fn reset_mark(
     }
     let accepted = match occasion {
         Occasion::Loss { without, drops_incomplete, .. } => {
-            let earlier = AcceptedLoss::recall(&custody, &seat)?.filter(|it| it.holds_in(&seat));
-            let held = highest_rank(&store)?;
-            // A further folder may have turned up in time. But the blocks of a drop must stay out.
-            if let Some(Err(refusal @ NodeError::HoldsDroppedBlocks)) =
-                earlier.as_ref().map(|it| it.check_backup(seat.loss.as_ref(), &seat, held))
-                && !drops_incomplete
-                && !AcceptedLoss::is_damaged_in(&config.data)
-            {
-                return Err(refusal);
-            }
-            Some(AcceptedLoss::new(&seat, without, drops_incomplete, held, earlier.as_ref())?)
+            Some(new_record(config, &store, &custody, &seat, without, drops_incomplete)?)
         }
         Occasion::NewProtocol => None,
     };
@@ -149,6 +139,28 @@ fn reset_mark(
         mark_after(Request::Enter(entry.into()))?;
     }
     outcome
+}
+
+/// The record of this acceptance, unless the folder may hold what an earlier one has dropped.
+fn new_record(
+    config: &NodeConfig,
+    store: &Store,
+    custody: &Custody,
+    seat: &Seat,
+    without: &[String],
+    drops_incomplete: bool,
+) -> Result<AcceptedLoss, NodeError> {
+    let earlier = AcceptedLoss::recall(custody, seat)?.filter(|it| it.holds_in(seat));
+    let held = highest_rank(store)?;
+    // A further folder may have turned up in time. But the blocks of a drop must stay out.
+    if let Some(Err(refusal @ NodeError::HoldsDroppedBlocks)) =
+        earlier.as_ref().map(|it| it.check_backup(seat.loss.as_ref(), seat, held))
+        && !drops_incomplete
+        && !AcceptedLoss::is_damaged_in(&config.data)
+    {
+        return Err(refusal);
+    }
+    AcceptedLoss::new(seat, without, drops_incomplete, held, earlier.as_ref())
 }
 
 /// That of the highest certificate of this epoch in the folder.

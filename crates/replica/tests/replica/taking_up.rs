@@ -91,6 +91,21 @@ fn a3_no_checkpoint_is_taken_with_the_commit_of_another_block() {
     }
 }
 
+/// A drop keeps only what is proven (S12), and a chunk has no proofs.
+#[test]
+fn a3_an_older_endings_proofs_are_taken_for_the_blocks_of_an_unsealed_chunk() {
+    let history = History::new();
+    let mut rig = Rig::archiving(&history, Arc::default());
+    rig.run_to(2);
+    stop(&rig);
+    let older = rig.objects().objects.lock().clone();
+    rig.run_sealed_to(crate::archives::HEIGHT);
+    stop(&rig);
+    rig.objects().objects.lock().retain(|name, _| !name.contains("/seals/"));
+    rig.objects().objects.lock().extend(older);
+    assert!(rebuilt(&rig, None).0.commit_proof(Height(2)).unwrap().is_some());
+}
+
 /// After a crash of all, too few may have its checkpoint for the others to join from.
 #[test]
 fn a3_blocks_that_are_only_in_chunks_are_served_under_the_first_proof_in_the_log() {
