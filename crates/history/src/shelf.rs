@@ -57,9 +57,14 @@ impl Shelf {
         (checked == Checked::ArchivedCopy || self.has(id)).then_some(checked != Checked::Sample)
     }
 
-    /// The oldest new chunk that has not.
-    pub fn first_unread(&self) -> Option<FileId> {
-        self.new_chunks.lock().iter().find(|it| *it.1 == Checked::Sample).map(|it| *it.0)
+    /// The new chunks that have not.
+    pub fn unread(&self) -> Vec<FileId> {
+        self.new_chunks
+            .lock()
+            .iter()
+            .filter(|it| *it.1 == Checked::Sample)
+            .map(|it| *it.0)
+            .collect()
     }
 
     /// From now on, the chunks up to this one are no longer new.

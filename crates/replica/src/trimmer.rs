@@ -84,6 +84,7 @@ impl Trimmer {
         if is_held {
             self.read_back = cut.last_height;
             history.shelf().forget_new(id);
+            shared.checkpoints.on_read_back(cut.last_height);
         } else if self.awaited.replace(id) != Some(id) {
             let cause = if history.shelf().has(id) { Cause::FailedCheck } else { Cause::Unread };
             doubts.raise(history, id, cause);

@@ -39,6 +39,8 @@ struct State {
     named: BTreeMap<FileId, usize>,
     /// Until which block time a peer counts as fetching state.
     lends_until: Timestamp,
+    /// Those that the start has found, as long as this run has not read the chunk after each.
+    inherited: BTreeSet<Height>,
 }
 
 impl State {
@@ -81,6 +83,7 @@ impl Checkpoints {
                 }
             }
         }
+        state.inherited = state.saved.keys().rev().skip(1).copied().collect();
         Ok(Self { state: state.into(), changing: Mutex::default() })
     }
 
@@ -96,6 +99,11 @@ impl Checkpoints {
     /// Newest first.
     pub fn offers(&self) -> Vec<Offer> {
         self.state.lock().saved.values().rev().map(|&(offer, _)| offer).collect()
+    }
+
+    /// Notes that the chunks of the write log's blocks have been read in full, up to block `last`.
+    pub fn on_read_back(&self, last: Height) {
+        self.state.lock().inherited.retain(|&height| height >= last);
     }
 
     /// Notes that a peer has asked for a checkpoint, or for a part of one.
@@ -178,16 +186,13 @@ impl Shared {
     }
 
     /// Removes old checkpoints, and then the files of state that nothing needs. Only the cutter calls
-    /// this, with the files that it builds on. If `is_full`, nothing stays to fall back on.
+    /// this, with the files that it builds on. If `is_full`, none stays merely to fall back on.
     pub fn prune_checkpoints(&self, own: Option<&Files>, is_full: bool) -> Result<(), Error> {
         let Self { store, history, checkpoints, .. } = self;
         let (is_short, next_cut) = (store.is_short_of_space(), self.uncut.read().next_cut);
         if let Some(first) = self.first_checkpoint_to_keep(is_full, is_short)? {
-            let mut doubted = self.doubts.files().into_iter().filter(|_| !is_short);
-            let to_remake_from = doubted
-                .find_map(|id| way_to_remake(store, history, checkpoints, id))
-                .map(|way| way.1);
-            let stays = |height: Height| height >= first || Some(height) == to_remake_from;
+            let to_remake_from = self.checkpoints_to_remake_from();
+            let stays = |height: Height| height >= first || to_remake_from.contains(&height);
             let _changing = checkpoints.changing.lock();
             for height in store.checkpoints()?.into_iter().filter(|&height| !stays(height)) {
                 store.remove_checkpoint(height)?;
@@ -234,6 +239,21 @@ impl Shared {
         Ok(())
     }
 
+    /// The checkpoint before each chunk that is unread or in doubt (W17). These stay on any disk: without
+    /// them a spoiled chunk is lost for good, and the write log can never be trimmed again.
+    fn checkpoints_to_remake_from(&self) -> BTreeSet<Height> {
+        let Self { store, history, checkpoints, doubts, .. } = self;
+        let mut heights = checkpoints.state.lock().inherited.clone();
+        heights.retain(|height| store.holds_block(height.next()));
+        // Before the doubts, so that no chunk slips from the one list to the other unseen.
+        let unread = history.shelf().unread().into_iter();
+        let cuts = unread.filter_map(|id| self.found(history.table().get(id.number)));
+        heights.extend(cuts.map(|cut| cut.first_height - 1));
+        let way = |id| way_to_remake(store, history, checkpoints, id);
+        heights.extend(doubts.files().into_iter().filter_map(way).map(|(_, start)| start));
+        heights
+    }
+
     /// One at a greater height than execution did not load, and must not push out those that would.
     fn first_checkpoint_to_keep(
         &self,
@@ -246,11 +266,6 @@ impl Shared {
         let kept_for = if is_lent { LENT_FOR } else { KEPT_FOR };
         let is_recent = |it: &&Arc<_>| !is_short && time_of(newest) < time_of(it) + kept_for;
         let mut first = own[2..].iter().take_while(is_recent).last().unwrap_or(before).height();
-        // A chunk that turns out to be spoiled is made again from the checkpoint before it (W17).
-        let unread = self.history.shelf().first_unread().filter(|_| !is_short);
-        if let Some(cut) = unread.and_then(|it| self.found(self.history.table().get(it.number))) {
-            first = first.min(cut.first_height - 1);
-        }
         if is_full && self.checkpoint_reads_back(newest)? {
             first = newest.height();
         }
