@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, Checksum};
+use object_store::aws::{
+    AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider, Checksum,
+};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
-use object_store::{
-    ClientConfigKey, MultipartId, ObjectStoreExt, PutPayload, RetryConfig, StaticCredentialProvider,
-};
+use object_store::{ClientConfigKey, MultipartId, ObjectStoreExt, PutPayload, RetryConfig};
 use tidewater_storage::disk::{Caching, Listed, Objects, Pieces};
 
 use crate::PART_BYTES;
-use crate::caller::{Caller, LISTING_TIMEOUT, patience_for};
+use crate::caller::{Caller, LISTING_TIMEOUT, patience_for, repeated};
 use crate::parts::Parts;
 
 pub struct Bucket {
@@ -32,7 +32,7 @@ impl Bucket {
         builder: AmazonS3Builder,
         (name, prefix): (&str, &str),
         endpoint: &str,
-        key: Option<(String, String)>,
+        key: Option<AwsCredentialProvider>,
         caller: Caller,
     ) -> object_store::Result<Self> {
         // Callers try again by themselves, and are better served by a quick failure.
@@ -47,17 +47,16 @@ impl Bucket {
             .with_retry(retry)
             // A spoiled put is then refused. Under a rule of Object Lock, so is any without one.
             .with_checksum_algorithm(Checksum::SHA256)
+            // Not every server has `DeleteObjects`.
+            .with_disable_bulk_delete(true)
             .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout);
         if !endpoint.is_empty() {
             builder = builder
                 .with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
                 .with_allow_http(endpoint.starts_with("http://"));
         }
-        if let Some((key_id, secret_key)) = key {
-            let credential = AwsCredential { key_id, secret_key, token: None };
-            builder = builder
-                .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
-                .with_skip_signature(false);
+        if let Some(key) = key {
+            builder = builder.with_credentials(key).with_skip_signature(false);
         }
         Ok(Self { client: builder.build()?, prefix: prefix.into(), caller })
     }
@@ -138,10 +137,7 @@ impl Objects for Bucket {
                 .map(|it| if is_outage(&it) { it.map(Ok) } else { Ok(it) })
                 .collect()
         });
-        let repeat = |error: io::Error| {
-            parts.iter().map(|_| Err(io::Error::new(error.kind(), error.to_string()))).collect()
-        };
-        answers.unwrap_or_else(repeat)
+        answers.unwrap_or_else(|error| repeated(&error, parts.len()))
     }
 
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {
@@ -199,6 +195,9 @@ mod tests {
     use std::io::{BufRead, BufReader};
     use std::net::TcpListener;
 
+    use object_store::StaticCredentialProvider;
+    use object_store::aws::AwsCredential;
+
     use super::*;
 
     #[test]
@@ -210,7 +209,12 @@ mod tests {
             .with_access_key_id("other")
             .with_secret_access_key("other")
             .with_token("other");
-        let key = Some(("tester".into(), "not-a-secret".into()));
+        let key = AwsCredential {
+            key_id: "tester".into(),
+            secret_key: "not-a-secret".into(),
+            token: None,
+        };
+        let key = Some(Arc::new(StaticCredentialProvider::new(key)) as _);
         let bucket =
             Bucket::new(environment, ("bucket", ""), &url(&ours), key, Caller::default()).unwrap();
         let (sender, requests) = std::sync::mpsc::sync_channel(2);

@@ -14,6 +14,7 @@ use crate::Patience;
 use crate::bucket::Bucket;
 use crate::caller::{Caller, LISTING_TIMEOUT};
 use crate::folder::{Folder, MARKER, blocking};
+use crate::key_file::KeyFile;
 
 const S3_SCHEME: &str = "s3://";
 
@@ -105,8 +106,8 @@ impl ArchiveConfig {
 
     /// The same, with calls that use up this `patience`.
     pub fn objects_with(&self, patience: Arc<Patience>) -> Result<Arc<dyn Objects>, ConfigError> {
-        let caller = Caller::new(patience);
         if self.is_folder() {
+            let caller = Caller::of_a_mount(patience);
             return Ok(Arc::new(Folder::new(self.location.clone().into(), caller)));
         }
         let path = self.location.strip_prefix(S3_SCHEME).unwrap_or_default();
@@ -115,10 +116,10 @@ impl ArchiveConfig {
             return Err(ConfigError::Location(self.location.clone()));
         }
         let read = |path: &PathBuf| {
-            read_credentials(path)
-                .map_err(|source| ConfigError::File { path: path.clone(), source })
+            KeyFile::open(path).map_err(|source| ConfigError::File { path: path.clone(), source })
         };
         let key = self.credentials.as_ref().map(read).transpose()?;
+        let (key, caller) = (key.map(|it| Arc::new(it) as _), Caller::new(patience));
         Ok(Arc::new(Bucket::new(AmazonS3Builder::from_env(), place, &self.endpoint, key, caller)?))
     }
 
@@ -157,14 +158,5 @@ impl ArchiveConfig {
 
     fn is_folder(&self) -> bool {
         !self.location.is_empty() && !self.location.contains("://")
-    }
-}
-
-fn read_credentials(path: &Path) -> io::Result<(String, String)> {
-    match fs::read_to_string(path)?.split_whitespace().collect::<Vec<_>>()[..] {
-        [id, secret] => Ok((id.into(), secret.into())),
-        _ => Err(io::Error::other(
-            "it must hold the access key's id, and on a second line its secret",
-        )),
     }
 }

@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use object_store::PutPayload;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
@@ -24,13 +25,15 @@ use tidewater_storage::disk::{
 };
 
 use crate::PART_BYTES;
-use crate::caller::{Caller, LISTING_TIMEOUT, patience_for};
+use crate::caller::{Caller, LISTING_TIMEOUT, patience_for, repeated};
 use crate::parts::Parts;
 
 /// The empty file with which an operator says that a folder is the intended archive.
 pub const MARKER: &str = "tidewater-archive";
 /// Where objects are written before they get their names, inside the validator's own folder.
 const DRAFTS: &str = "drafts";
+/// Each takes a thread. Even a disk that serves them one by one, at 50 ms each, keeps a client's deadline.
+const READS_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
 pub struct Folder {
@@ -64,6 +67,30 @@ impl Folder {
             work(root, &name)
         })
     }
+
+    fn request(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        caching: Caching,
+    ) -> impl Future<Output = io::Result<Bytes>> + use<> {
+        let (Range { start, end }, is_pinned) = (range, self.pinned.is_some());
+        self.enter(name, move |root, name| {
+            let file = open(&root, name)?;
+            // Whoever gave the name may have been killed before it had synced it.
+            if let Some((folder, _)) = name.rsplit_once('/').filter(|_| is_pinned && start == 0) {
+                open(&root, folder)?.sync_all()?;
+            }
+            let size_bytes = end.min(file.metadata()?.len()).saturating_sub(start);
+            let mut bytes = Buffer::unfilled(size_bytes as usize);
+            match caching {
+                _ if bytes.is_empty() => {}
+                Caching::Allowed => file.read_exact_at(&mut bytes, start)?,
+                Caching::Bypassed => read_uncached(&file, start, &mut bytes)?,
+            }
+            Ok(bytes.into())
+        })
+    }
 }
 
 impl Objects for Folder {
@@ -95,23 +122,28 @@ impl Objects for Folder {
     }
 
     fn get(&self, name: &str, range: Range<u64>, caching: Caching) -> io::Result<Bytes> {
-        let (Range { start, end }, is_pinned) = (range, self.pinned.is_some());
-        let read = self.enter(name, move |root, name| {
-            let file = open(&root, name)?;
-            // Whoever gave the name may have been killed before it had synced it.
-            if let Some((folder, _)) = name.rsplit_once('/').filter(|_| is_pinned && start == 0) {
-                open(&root, folder)?.sync_all()?;
-            }
-            let size_bytes = end.min(file.metadata()?.len()).saturating_sub(start);
-            let mut bytes = Buffer::unfilled(size_bytes as usize);
-            match caching {
-                _ if bytes.is_empty() => {}
-                Caching::Allowed => file.read_exact_at(&mut bytes, start)?,
-                Caching::Bypassed => read_uncached(&file, start, &mut bytes)?,
-            }
-            Ok(bytes.into())
-        });
-        self.caller.read(end.saturating_sub(start), caching, read)
+        self.caller.read(
+            range.end.saturating_sub(range.start),
+            caching,
+            self.request(name, range, caching),
+        )
+    }
+
+    fn get_all(&self, parts: &[(String, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        let read = |wave: &[(String, Range<u64>)]| {
+            let size_bytes = wave.iter().map(|(_, it)| it.end.saturating_sub(it.start)).sum();
+            let all = join_all(
+                wave.iter()
+                    .map(|(name, range)| self.request(name, range.clone(), Caching::Allowed)),
+            );
+            let answers = self.caller.read(size_bytes, Caching::Allowed, async { Ok(all.await) });
+            answers.unwrap_or_else(|error| repeated(&error, wave.len()))
+        };
+        parts.chunks(READS_AT_ONCE).flat_map(read).collect()
+    }
+
+    fn reads_at_once(&self) -> usize {
+        READS_AT_ONCE
     }
 
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>> {

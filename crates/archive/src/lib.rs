@@ -8,8 +8,10 @@ mod bucket;
 mod caller;
 mod config;
 mod folder;
+mod key_file;
 mod parts;
 mod patience;
+mod silence;
 
 pub use config::{ArchiveConfig, ConfigError};
 pub use folder::MARKER;

@@ -109,3 +109,14 @@ fn a_check_reaches_the_device_although_the_object_is_in_the_page_cache() {
         assert!(from_the_device() >= before + SIZE_BYTES);
     }
 }
+
+#[test]
+fn many_reads_at_once_are_answered_each_in_its_place() {
+    let mount = Mount::new();
+    let name = |at: u64| if at == 20 { "own/absent" } else { "own/object" };
+    let parts = Vec::from_iter((0..40).map(|at| (name(at).to_owned(), at % 3..3)));
+    for (at, answer) in mount.store.get_all(&parts).into_iter().enumerate() {
+        let expected = if at == 20 { Err(ErrorKind::NotFound) } else { Ok(&b"abc"[at % 3..]) };
+        assert_eq!(answer.as_deref().map_err(io::Error::kind), expected);
+    }
+}

@@ -52,6 +52,11 @@ pub trait Objects: Send + Sync {
         parts.iter().map(|(name, range)| self.get(name, range.clone(), Caching::Allowed)).collect()
     }
 
+    /// How many of those take hardly longer than one.
+    fn reads_at_once(&self) -> usize {
+        usize::MAX
+    }
+
     /// The next objects and folders right inside `folder` whose names sort after `after`, in order. The listing
     /// has ended when this is empty.
     fn list(&self, folder: &str, after: &str) -> io::Result<Vec<Listed>>;
