@@ -1,11 +1,13 @@
 //! The history in an archive alone.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidewater_history::{Archive, Caching, Error, GROUP_CUTS, Item};
 use tidewater_protocol::{
-    Batch, BatchDigest, CertifiedHandover, CertifiedSeal, Cut, Epoch, Height, MerkleTree, SealedCut,
+    Batch, BatchDigest, Block, CertifiedHandover, CertifiedSeal, Cut, Epoch, Height, MerkleTree,
+    SealedCut,
 };
 
 use crate::chunks::OpenChunk;
@@ -36,6 +38,10 @@ impl ArchivedHistory {
         let mut history =
             Self { archive: archive.into(), handovers, cuts, seal, ending, batches, chunk };
         seal_name.iter().try_for_each(|(_, name)| history.read(name))?;
+        for (height, name) in &mut endings {
+            *height = history.end_of(Archive::epoch_of_ending(name)).min(*height);
+        }
+        endings.sort_by_key(|(height, _)| Reverse(*height));
         endings.retain(|(height, name)| {
             *height >= history.chunked_height() && !history.is_undone(name)
         });
@@ -43,6 +49,17 @@ impl ArchivedHistory {
         names.next().into_iter().try_for_each(|name| history.read(name))?;
         names.try_for_each(|name| history.add_batches(name))?;
         Ok(history)
+    }
+
+    /// The newest epoch whose handover it holds.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.handovers.len() as u32)
+    }
+
+    /// The greatest height in the log that an object which was written in `epoch` can speak for.
+    fn end_of(&self, epoch: Option<Epoch>) -> Height {
+        let handover = epoch.and_then(|it| self.handovers.get(it.0 as usize));
+        handover.map_or(Height(u64::MAX), |it| it.statement.last.height)
     }
 
     /// Whether an ending is emptied or has other cuts than the seal, as after `accept-loss`. No rebuild takes it either.
@@ -87,12 +104,35 @@ impl ArchivedHistory {
                 Item::Handover(_) | Item::Votes(_) | Item::Record(_) => {}
             }
         }
+        let epoch = seal.as_ref().map(|it| it.statement.epoch).or(Archive::epoch_of_ending(name));
+        self.cut_ending_off_after(self.end_of(epoch));
         if let Some(seal) = seal {
             let covered = self.cuts.get(..=seal.statement.seal.cut.0 as usize);
             let leaves = covered.ok_or(Error::damaged(name, 0))?.iter().map(Cut::leaf).collect();
             self.seal = Some((seal, MerkleTree::new(leaves).into()));
         }
         Ok(())
+    }
+
+    /// Ordering runs ahead, so an epoch's commits may go on beyond its `last` block. The blocks up to
+    /// that one are proven by the handover.
+    fn cut_ending_off_after(&mut self, last: Height) {
+        for stretch in &mut self.ending {
+            stretch.blocks.retain(|block| block.height() <= last);
+            stretch.proof.take_if(|proof| proof.statement.0.height > last);
+        }
+    }
+
+    /// The ending's blocks from `first` to their proof, if it has that block.
+    fn ending_from(&self, first: Height) -> Option<Stretch> {
+        let holds = |it: &&Stretch| it.blocks.iter().any(|block| block.height() == first);
+        let mut stretch = self.ending.iter().find(holds)?.clone();
+        stretch.blocks.retain(|block| block.height() >= first);
+        Some(stretch)
+    }
+
+    fn has_batches_of(&self, block: &Block) -> bool {
+        block.batches().iter().all(|it| self.batches.contains_key(&it.digest()))
     }
 
     /// Adds the cuts up to the last of `newest`, but only each in its own place.
@@ -120,30 +160,42 @@ impl Source for ArchivedHistory {
         let chunked = self.chunked_height();
         let blocks =
             self.ending.iter().flat_map(|it| &it.blocks).filter(|it| it.height() > chunked);
-        let complete = blocks.take_while(|block| {
-            block.batches().iter().all(|it| self.batches.contains_key(&it.digest()))
-        });
+        let complete = blocks.take_while(|block| self.has_batches_of(block));
         Ok(complete.last().map_or(chunked, |block| block.height()))
     }
 
     fn stretch(&mut self, first: Height) -> Result<Option<Stretch>, SourceError> {
         let cut = self.cuts.get(self.cuts.partition_point(|cut| cut.last_height < first));
-        let Some(&cut) = cut else {
-            let holds = |it: &&Stretch| it.blocks.last().is_some_and(|last| last.height() >= first);
-            return Ok(self.ending.iter().find(holds).cloned().map(|mut stretch| {
-                stretch.blocks.retain(|block| block.height() >= first);
-                stretch
-            }));
-        };
+        let Some(&cut) = cut else { return Ok(self.ending_from(first)) };
         let covering = self.seal.as_ref().filter(|(seal, _)| cut.number <= seal.statement.seal.cut);
         let sealed = covering.map(|(seal, tree)| SealedCut {
             cut,
             path: tree.path(cut.number.0 as usize),
             seal: seal.clone(),
         });
+        // As in a rebuild, the ending comes before a chunk without a seal, which may be on its way.
+        let is_complete = |it: &Stretch| {
+            it.blocks
+                .iter()
+                .all(|it| it.height() > self.chunked_height() || self.has_batches_of(it))
+        };
+        if sealed.is_none()
+            && let Some(stretch) = self.ending_from(first).filter(is_complete)
+        {
+            return Ok(Some(stretch));
+        }
         let copies = |id| Ok(vec![self.archive.pages(id, Caching::Bypassed)]);
         let next = self.cuts.get(cut.number.next().0 as usize).copied();
-        Ok(Some(self.chunk.stretch((&cut, sealed), (first, next), copies)?))
+        let mut stretch = self.chunk.stretch((&cut, sealed), (first, next), copies)?;
+        // A chunk holds no commit, so without a seal only the ending proves its last block.
+        if let Some(last) = stretch.blocks.last().filter(|_| stretch.sealed.is_none())
+            && let Some(rest) = self.ending_from(last.height())
+            && rest.blocks[0] == *last
+        {
+            stretch.blocks.extend(rest.blocks.into_iter().skip(1));
+            (stretch.proof, stretch.results) = (rest.proof, rest.results);
+        }
+        Ok(Some(stretch))
     }
 
     fn handovers(&mut self, after: Epoch) -> Result<Vec<CertifiedHandover>, SourceError> {
@@ -154,6 +206,11 @@ impl Source for ArchivedHistory {
         let mut batches = self.chunk.batches(digests)?;
         batches.extend(digests.get(batches.len()).and_then(|it| self.batches.get(it)).cloned());
         Ok(batches)
+    }
+
+    fn may_end_at(&self, last: Height) -> bool {
+        let mut results = self.ending.iter().flat_map(|it| &it.results);
+        self.chunked_height() <= last && results.all(|it| it.statement.height <= last)
     }
 
     fn kept(&self) -> Result<Vec<Kept>, SourceError> {

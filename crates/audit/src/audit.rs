@@ -48,6 +48,8 @@ pub struct Audit {
     /// The batches ordered so far that are still in force, by expiry.
     ordered: BTreeSet<(Timestamp, BatchDigest)>,
     pub(crate) summary: Summary,
+    /// Whether it has replayed the last block of an epoch whose handover the source has yet to get.
+    has_run_out: bool,
 }
 
 impl Audit {
@@ -84,7 +86,14 @@ impl Audit {
             results_confirmed: 0,
             results_unsigned: 0,
         };
-        Self { ledger, chain, cut: OpenCut::default(), ordered: BTreeSet::new(), summary }
+        Self {
+            ledger,
+            chain,
+            cut: OpenCut::default(),
+            ordered: BTreeSet::new(),
+            summary,
+            has_run_out: false,
+        }
     }
 
     /// Demands that the source's handovers include those with these hashes.
@@ -93,7 +102,8 @@ impl Audit {
         self
     }
 
-    /// Checks every block up to `last`, and calls `on_block` after each.
+    /// Checks every block up to `last`, and calls `on_block` after each. It ends sooner if the source's
+    /// last blocks turn out to [lie beyond its log](Source::may_end_at).
     pub fn run(
         mut self,
         source: &mut dyn Source,
@@ -118,7 +128,7 @@ impl Audit {
         mut goes_on: impl FnMut(&Block, &Summary) -> bool,
     ) -> Result<(), AuditError> {
         let mut is_wanted = true;
-        while self.summary.height < end && is_wanted {
+        while self.summary.height < end && is_wanted && !self.has_run_out {
             self.check_stretch(source, (end, last), &mut |block, it| {
                 is_wanted = goes_on(block, it)
             })
@@ -177,9 +187,13 @@ impl Audit {
                 return Err(Finding::Results);
             }
             let sealed_blocks = self.cut.add(&self.ledger, signed.is_some(), cut.as_ref())?;
-            let has_ended = match self.chain.pass(block.height(), self.ledger.head_handover()) {
+            let height = block.height();
+            let has_ended = match self.chain.pass(height, self.ledger.head_handover()) {
                 // A validator executes an epoch's last block a moment before it has the handover.
-                Err(Finding::MissingHandover(_)) if block.height() == last => false,
+                Err(Finding::MissingHandover(_)) if height == last || source.may_end_at(height) => {
+                    self.has_run_out = true;
+                    true
+                }
                 passed => passed?,
             };
             self.summary.add(block, &executed, signed.is_some());

@@ -74,3 +74,17 @@ pub enum Finding {
     #[error("executing the block does not give the results that were signed")]
     Results,
 }
+
+impl Finding {
+    /// Whether it shows that the history is false. Otherwise the audit is only incomplete.
+    pub fn is_proof_of_forgery(&self) -> bool {
+        !matches!(
+            self,
+            Self::Unreadable(_)
+                | Self::MissingBlock
+                | Self::MissingBatch(_)
+                | Self::MissingHandover(_)
+                | Self::MissingTrustedHandover
+        )
+    }
+}

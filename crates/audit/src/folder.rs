@@ -1,9 +1,10 @@
 //! The history in a data folder.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_history::{Archive, Caching, FileId, GROUP_CUTS, Pages, Shelf, Table};
-use tidewater_protocol::{Batch, BatchDigest, CertifiedHandover, Epoch, Height, Seal};
+use tidewater_history::{Archive, Caching, FileId, FileKind, GROUP_CUTS, Pages, Shelf, Table};
+use tidewater_protocol::{Batch, BatchDigest, CertifiedHandover, CutNumber, Epoch, Height, Seal};
 use tidewater_storage::{Error, Store};
 
 use crate::chunks::OpenChunk;
@@ -95,6 +96,37 @@ impl Source for DataFolder {
             batches.extend(self.store.batch(first)?);
         }
         Ok(batches)
+    }
+
+    fn may_end_at(&self, last: Height) -> bool {
+        let Self { store, table, .. } = self;
+        let later = (last.next().0..).map(Height).take_while(|&it| store.holds_block(it));
+        table.newest().is_none_or(|cut| cut.last_height <= last)
+            && store.checkpoints().is_ok_and(|all| all.last() <= Some(&last))
+            && later.map(|it| store.results(it)).all(|it| matches!(it, Ok(None)))
+    }
+
+    fn unarchived_chunk(&self, end: CutNumber) -> Result<Option<FileId>, SourceError> {
+        let Some(archive) = &self.archive else { return Ok(None) };
+        let (pieces, mut local) = (archive.piece_numbers()?, BTreeMap::<_, Vec<_>>::new());
+        for file in self.shelf.names(FileKind::Chunk)?.iter().filter(|it| it.number < end) {
+            let id = self.table.get(file.number)?.as_ref().map(FileId::chunk);
+            let group = local.entry(file.number.0 / GROUP_CUTS).or_default();
+            group.extend(id.filter(|id| id.hash == file.hash));
+        }
+        for (group, mut lacking) in local {
+            let listed = archive.list_chunks(group)?;
+            lacking.retain(|id| !listed.contains(id));
+            // A member's pieces change with the committee, so any one shows that a chunk is coded.
+            for piece in pieces.iter() {
+                let uncoded = archive.without_pieces(&lacking, [piece].into_iter().collect())?;
+                lacking.retain(|id| uncoded.contains(id));
+            }
+            if let Some(&id) = lacking.first() {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
     }
 
     fn kept(&self) -> Result<Vec<Kept>, SourceError> {

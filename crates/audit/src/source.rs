@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tidewater_history::Archive;
+use tidewater_history::{Archive, FileId};
 use tidewater_protocol::{
-    Batch, BatchDigest, Block, CertifiedHandover, CertifiedResults, CommitCertificate, Epoch,
-    Height, Seal, SealedCut,
+    Batch, BatchDigest, Block, CertifiedHandover, CertifiedResults, CommitCertificate, CutNumber,
+    Epoch, Height, Seal, SealedCut,
 };
 
 use crate::Kept;
@@ -40,6 +40,12 @@ pub trait Source {
     /// The first few of these batches, in order. None if it lacks the very first.
     fn batches(&mut self, digests: &[BatchDigest]) -> Result<Vec<Batch>, SourceError>;
 
+    /// Whether it shows no block after `last` to be executed. Ordering runs ahead, so if that block ends
+    /// an epoch, the later ones are not in the log, and the handover may be yet to come.
+    fn may_end_at(&self, _last: Height) -> bool {
+        false
+    }
+
     /// The checkpoints in its archive, oldest first.
     fn kept(&self) -> Result<Vec<Kept>, SourceError> {
         Ok(Vec::new())
@@ -48,6 +54,11 @@ pub trait Source {
     /// The archive that it reads, if any.
     fn archive(&self) -> Option<&Archive> {
         None
+    }
+
+    /// The first chunk before cut `end` that it holds, and that archive neither holds nor has coded.
+    fn unarchived_chunk(&self, _end: CutNumber) -> Result<Option<FileId>, SourceError> {
+        Ok(None)
     }
 
     /// The newest seal outside that archive.

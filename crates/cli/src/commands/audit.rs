@@ -1,5 +1,7 @@
 //! `tidewater audit`.
 
+mod one_source;
+
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,8 +13,8 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use tidewater_archive::ArchiveConfig;
 use tidewater_audit::{
-    self as audit, ArchivedHistory, AuditError, DataFolder, Finding, Kept, Source, SourceError,
-    Stretch, Summary,
+    self as audit, ArchivedHistory, AuditError, DataFolder, Kept, Source, SourceError, Stretch,
+    Summary,
 };
 use tidewater_client::{BlockPage, ReadError, Validator};
 use tidewater_history::{Archive, Lack, Shelf, Table};
@@ -26,6 +28,7 @@ use tidewater_storage::{Folder, Identity, Options, Store};
 use tidewater_upgrade::{OldFolder, OldLog, history_to_audit};
 use tokio::runtime::Runtime;
 
+use self::one_source::{OneSource, needing_nothing};
 use crate::connection::{Connection, POLL_INTERVAL};
 use crate::files;
 use crate::output::{Ending, Output};
@@ -38,26 +41,25 @@ const RETRIES: usize = 120;
 const CORES_PER_PART: usize = 4;
 /// By default, the ledgers of all parts but the first take no more memory than this.
 const PARTS_BYTES: u64 = 4 << 30;
-/// The options that find a running validator.
-const REMOTE: [&str; 5] = ["seed", "validator", "url", "token", "authority"];
 
 #[derive(Args)]
+#[command(mut_arg("url", needing_nothing), mut_arg("token", needing_nothing))]
 pub struct Audit {
+    /// It comes first, since each later field takes its options away.
+    #[command(flatten)]
+    _one_source: OneSource,
     /// Audit this data folder, whose validator must be stopped.
-    #[arg(long, value_name = "FOLDER", conflicts_with_all = REMOTE)]
+    #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,
     /// Audit the data folder and the archive of the stopped validator with this configuration.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["data", "opening_balances"])]
-    #[arg(conflicts_with_all = REMOTE)]
     config: Option<PathBuf>,
     /// Audit this archive alone: a folder, or s3://bucket/prefix with the `AWS_` variables.
     #[arg(long, value_name = "LOCATION", conflicts_with_all = ["data", "config"])]
-    #[arg(conflicts_with_all = REMOTE)]
     archive: Option<String>,
     /// Other members' archives, for coded history: each place that holds any. Together they must
     /// have 20 pieces of each coded chunk.
     #[arg(long, value_name = "LOCATION", num_args = 1.., conflicts_with = "data")]
-    #[arg(conflicts_with_all = REMOTE)]
     pieces: Vec<String>,
     /// The opening balances that genesis names. By default, the file beside genesis.
     #[arg(long, value_name = "FILE")]
@@ -111,24 +113,33 @@ impl Audit {
             })
         });
         bar.finish_and_clear();
+        let reached = outcome.as_ref().map_or(last, |summary| summary.height);
+        ensure!(self.until.is_none() || reached == last, "its history ends at block {reached}");
         let is_complete = outcome.is_ok() && self.until.is_none();
-        let archived = is_complete.then(|| self.check_archive(&*source)).transpose();
+        let archived = is_complete.then(|| self.check_archive(&mut *source, reached)).transpose();
         let archived = archived.with_context(|| {
-            format!("{INCOMPLETE}: the history is genuine up to block {last}, but the archive could not \
+            format!("{INCOMPLETE}: the history is genuine up to block {reached}, but the archive could not \
                  rebuild its validator")
         })?;
         report(outcome, after, archived.flatten(), output)
     }
 
-    /// A6. Beside a data folder, it returns the last block that the archive alone leads to.
-    fn check_archive(&self, source: &dyn Source) -> anyhow::Result<Option<Height>> {
-        let Some(archive) = source.archive() else { return Ok(None) };
+    /// A6. Beside a data folder, it returns the last block that the archive alone leads to, up to `last`.
+    fn check_archive(
+        &self,
+        source: &mut dyn Source,
+        last: Height,
+    ) -> anyhow::Result<Option<Height>> {
+        let Some(archive) = source.archive().map(Archive::reopened) else { return Ok(None) };
         if let Some(lack) = archive.first_lack()? {
             anyhow::bail!("it lacks {lack}");
         }
         let Some(path) = &self.config else { return Ok(None) };
-        let height = ArchivedHistory::open(archive.reopened())?.height();
-        let height = height.map_err(anyhow::Error::from_boxed)?;
+        let mut alone = ArchivedHistory::open(archive.reopened())?;
+        // Its ending may go on beyond the last block of an epoch whose handover only the folder has.
+        let later = source.handovers(alone.epoch()).map_err(anyhow::Error::from_boxed)?;
+        let end = later.first().map_or(last, |handover| handover.statement.last.height.min(last));
+        let height = alone.height().map_err(anyhow::Error::from_boxed)?.min(end);
         // During an upgrade, the old files are the other copy.
         if let Some(seal) = source.newest_seal()
             && OldFolder::open(&NodeConfig::read(path)?.data)?.is_none()
@@ -141,6 +152,16 @@ impl Audit {
                 "it lacks {}",
                 Lack::Seal
             );
+            ensure!(
+                newest.is_some()
+                    || !archive.endings()?.is_empty()
+                    || !archive.list_chunks(0)?.is_empty(),
+                "it holds none of the history, so keep this data folder"
+            );
+            // A rebuild needs none from before its base, but a wipe would take the last copy.
+            if let Some(id) = source.unarchived_chunk(next).map_err(anyhow::Error::from_boxed)? {
+                anyhow::bail!("it lacks {}, so keep this data folder", Lack::File(id));
+            }
         }
         Ok(Some(height))
     }
@@ -314,14 +335,7 @@ fn report(
         }
         Err(error) => error,
     };
-    if matches!(
-        error.finding,
-        Finding::Unreadable(_)
-            | Finding::MissingBlock
-            | Finding::MissingBatch(_)
-            | Finding::MissingHandover(_)
-            | Finding::MissingTrustedHandover
-    ) {
+    if !error.finding.is_proof_of_forgery() {
         return Err(anyhow::Error::new(error).context(INCOMPLETE));
     }
     let value =

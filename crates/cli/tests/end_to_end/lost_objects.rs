@@ -136,6 +136,13 @@ fn a6_a_crash_before_the_newest_seal_is_archived_fails_no_audit() {
         signal("TERM", node.0.id().into());
         eventually("it has stopped", || node.0.try_wait().unwrap().is_some());
         assert!(node.0.wait().unwrap().success());
+        if run == 0 {
+            audit_beside("before-0").assert_fails_with("it holds none of the history");
+            // A chunk is copied at its cut, before its seal comes.
+            let inside = format!("before-0/{}", own.file_name().to_str().unwrap());
+            fs::create_dir_all(folder.path(&inside)).unwrap();
+            copy(&own.path().join("chunks"), &inside);
+        }
         let after_a_crash = audit_beside(&format!("before-{run}"));
         assert_eq!(after_a_crash.code, 0, "{run}: {}", after_a_crash.errors);
         assert!(after_a_crash.output.contains("Keep this data folder"));

@@ -165,8 +165,15 @@ impl Copier {
     /// Adds an ending. It never replaces one, and adds a second for the same block only at a stop, or
     /// with more batches. One with a flaw is stored too, and is then a failure.
     pub fn ending(&self, is_stopping: bool) -> Result<(), Failure> {
-        let mut ending = Ending::of(&self.store, self.history.table(), is_stopping)?;
-        let start = format!("{ENDINGS}/{:010}-{:020}-", self.store.epoch().0, ending.height.0);
+        // Readers cut an ending off at the end of the epoch in its name, so it must not span a handover.
+        let (epoch, mut ending) = loop {
+            let epoch = self.store.epoch();
+            let ending = Ending::of(&self.store, self.history.table(), is_stopping)?;
+            if self.store.epoch() == epoch {
+                break (epoch, ending);
+            }
+        };
+        let start = format!("{ENDINGS}/{:010}-{:020}-", epoch.0, ending.height.0);
         let number_of = |(_, name): (_, String)| name.strip_prefix(&start)?.parse::<u32>().ok();
         let last = self.archive.endings()?.into_iter().find_map(number_of);
         let name = |number: u64| format!("{start}{number:010}");

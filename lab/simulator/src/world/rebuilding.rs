@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedMutRandom, IndexedRandom};
+use tidewater_audit::{ArchivedHistory, Audit, AuditError, Source};
 use tidewater_checker::Promise;
 use tidewater_history::{Archive, Archiver, History};
 use tidewater_lab_disk::{MemoryDisk, MemoryObjects};
@@ -95,14 +96,11 @@ impl World<'_> {
     }
 }
 
-/// Peers count a folder whose archive has refused a repair, as just after a late mount. `/whole` does not.
 fn is_whole(host: &Host) -> bool {
-    host.awake().is_some_and(|it| {
-        it.status().history.is_whole && !it.reader.history().standing().is_refused()
-    })
+    host.awake().is_some_and(|it| it.status().history.is_whole)
 }
 
-/// As it would for a peer's turn, but only once its archive takes repairs.
+/// As it would for a peer's turn.
 fn vouches(host: &Host) -> bool {
     is_whole(host) && host.awake().is_some_and(|it| it.reviewed == TICKET)
 }
@@ -177,11 +175,27 @@ fn check(
     world: &mut Surroundings<'_>,
 ) {
     world.meter.count("rebuilds from an archive", 1);
+    if let Some(error) = false_verdict(objects.clone(), id, world) {
+        let detail = format!("{claim}, and an audit calls its archive false {error}");
+        world.watch.accuse(id.validator, Promise::AckedIsSaved, &detail);
+    }
     let reach = rebuild(objects, id, world);
     if !reach.as_ref().is_ok_and(|it| it.0 >= due.0 && it.1 >= due.1) {
         let detail = format!("{claim} at {due:?}, and a rebuild gives {reach:?} (A6)");
         world.watch.accuse(id.validator, Promise::AckedIsSaved, &detail);
     }
+}
+
+/// Damage and coded chunks may leave an audit incomplete, but no crash or fault makes history false.
+fn false_verdict(
+    objects: Arc<MemoryObjects>,
+    id: HostId,
+    world: &Surroundings<'_>,
+) -> Option<AuditError> {
+    let mut source = ArchivedHistory::open(archive(objects, id, world).reopened()).ok()?;
+    let (audit, last) =
+        (Audit::new(world.founders.clone(), &world.keys.opening_balances), source.height().ok()?);
+    audit.run(&mut source, last, |_| {}).err().filter(|it| it.finding.is_proof_of_forgery())
 }
 
 fn rebuild(
