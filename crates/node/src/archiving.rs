@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tidewater_archive::{ArchiveConfig, PARALLEL_FILES, Patience};
 use tidewater_history::{Archive, Archiver, History, Signposts, Work};
 use tidewater_protocol::{Committee, Height};
@@ -43,6 +44,8 @@ pub(crate) struct Archiving {
     founders: Arc<Committee>,
     /// Why the start could not take up all that the archive holds.
     failed_rebuild: OnceLock<String>,
+    /// When to look for the marker next. The thread that looks holds the lock.
+    marker_due_at: Mutex<Duration>,
 }
 
 impl Archiving {
@@ -140,6 +143,7 @@ impl Archiving {
             store: store.clone(),
             founders,
             failed_rebuild: OnceLock::new(),
+            marker_due_at: Mutex::default(),
         })
     }
 
@@ -174,6 +178,20 @@ impl Archiving {
             .reader
             .set_link_keys(identity.keyring.scan().iter().map(|it| it.link_key()).collect());
         Ok(replica)
+    }
+
+    /// Fails once in each `interval` while the archive lacks its marker. A first start fills a bare
+    /// mount point as it would the archive, so no copy fails there.
+    pub(crate) fn require_marker_every(
+        &self,
+        interval: Duration,
+        now: Duration,
+    ) -> Result<(), Error> {
+        let Some(mut due_at) = self.marker_due_at.try_lock().filter(|it| **it <= now) else {
+            return Ok(());
+        };
+        *due_at = now + interval;
+        self.archive.pinned().map(drop)
     }
 
     /// Ends the requests that threads are waiting for.

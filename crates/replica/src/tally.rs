@@ -6,8 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_history::FileId;
-use tidewater_protocol::{CutNumber, Height};
+use tidewater_protocol::Height;
 use tidewater_validator::{Input, Missing};
 
 use crate::pulses::Pulses;
@@ -85,7 +84,7 @@ impl Tally {
     /// About how many blocks must be fetched or checked before history is whole.
     pub fn lacking_blocks(&self) -> u64 {
         let Shared { history, doubts, findings, .. } = &*self.shared;
-        let is_archive_lacking = self.is_archive_lacking();
+        let is_archive_lacking = history.standing().lacks_more_than_copies();
         let is_cut_overdue = self.shared.uncut.read().cutters_lag() >= LONGEST_CUT;
         let has_own_past = findings.read().own_past.is_some();
         let is_unsure = self.is_log_lacking()
@@ -97,18 +96,5 @@ impl Tally {
         doubts.collect(history);
         let uncoded_cuts = self.shared.uncoded_cuts();
         doubts.lacking_blocks().max(is_unsure.into()).max(uncoded_cuts)
-    }
-
-    /// An archive that cannot be mended is like one that is out of reach: the data folder is a whole
-    /// copy without it, unless chunks have left it. The oldest leaves first.
-    fn is_archive_lacking(&self) -> bool {
-        let history = &self.shared.history;
-        let stands_alone = || {
-            let first = self.shared.found(history.table().get(CutNumber(0)));
-            self.shared.duty().coded == 0
-                && first.is_none_or(|cut| history.shelf().has(FileId::chunk(&cut)))
-        };
-        history.standing().lacks_more_than_copies()
-            && !(history.standing().is_refused() && stands_alone())
     }
 }

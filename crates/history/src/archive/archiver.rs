@@ -3,7 +3,7 @@
 //! It keeps nothing on disk. After a start, each hour, and whenever the archive is found to lack
 //! anything, it compares the archive with the data folder anew.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,8 @@ use crate::{FileId, FileKind, History};
 /// rest after a failure.
 const PAUSE: Duration = Duration::from_secs(1);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(3_600);
-/// If no seal has come for so long, as in a halted network, an ending is written (A1).
+/// If a block has waited so long for its seal, as in a halted network, an ending is written (A1). This is
+/// real time, since the ledger's, by which cuts come, may run at half speed.
 const LONGEST_WAIT: Duration = Duration::from_secs(9 * 60);
 /// Each review reads so many of the table's newest objects, and as many of the others. For the rest a
 /// listing must do, or a stop would take longer with every year.
@@ -101,8 +102,10 @@ struct Plan {
     /// The last seal that has had a task. It is read at once, because the write log moves on.
     seal: Option<(CutNumber, Vec<Item>)>,
     checkpoint: Option<CutNumber>,
-    /// When a new seal or an ending last got a task.
+    /// Since when a block may have waited that is in no seal or ending with a task.
     advanced_at: Option<Duration>,
+    /// The last commit at each survey since then, with that survey's time.
+    commits: VecDeque<(Height, Duration)>,
     /// The epoch at the last check that has had a task, unless another is due anyway.
     checked: Option<Epoch>,
     /// The tasks that were there before that check, and that it still waits for.
@@ -183,7 +186,6 @@ impl Archiver {
                 plan.tasks.insert(task, now + rest.min(LONGEST_WAIT));
             }
             (Err(Failure::Unstored(_)), _) => {
-                self.copier.history.standing().on_refused();
                 plan.rest_until = now + PAUSE;
                 plan.tasks.insert(task, now + PAUSE);
             }
@@ -261,12 +263,16 @@ impl Archiver {
             plan.add(Task::Checkpoint);
         }
         if now >= *plan.advanced_at.get_or_insert(now) + LONGEST_WAIT {
-            plan.advanced_at = Some(now);
+            (plan.advanced_at, plan.commits) = (Some(now), VecDeque::new());
             plan.add(Task::Ending(plan.epoch));
         }
+        plan.commits.extend(store.last_commit_height().ok().flatten().map(|height| (height, now)));
         if let Some(seal) = seal.filter(|_| !plan.tasks.contains_key(&Task::Seal)) {
-            plan.seal = Some((seal.statement.seal.cut, seal_items(store, history.table(), seal)?));
-            plan.advanced_at = Some(now);
+            let sealed = seal.statement.seal;
+            plan.seal = Some((sealed.cut, seal_items(store, history.table(), seal)?));
+            // A seal that comes late does nothing for the blocks after it.
+            plan.commits.retain(|&(height, _)| height > sealed.height);
+            plan.advanced_at = Some(plan.commits.front().map_or(now, |&(_, seen_at)| seen_at));
             plan.add(Task::Seal);
         }
         if plan.epoch < store.epoch() {

@@ -68,13 +68,17 @@ impl Prefetched {
         pages.iter().for_each(|page| _ = held.pop(page));
     }
 
-    /// Repeats `round` until it lacks nothing that the store gives. Says whether it had a turn.
-    pub fn rehearse(self: &Arc<Self>, mut round: impl FnMut(&Arc<Rehearsal>)) -> bool {
+    /// Repeats `round` until it lacks nothing that the store gives, or the time is up. Says whether it had a turn.
+    pub fn rehearse(
+        self: &Arc<Self>,
+        has_time: &dyn Fn() -> bool,
+        mut round: impl FnMut(&Arc<Rehearsal>),
+    ) -> bool {
         let Some(_turn) = self.turns.iter().find_map(Mutex::try_lock) else { return false };
         let rehearsal = Arc::new(Rehearsal::new(self));
         for _ in 0..MOST_ROUNDS {
             round(&rehearsal);
-            if !rehearsal.fetch().unwrap_or(false) {
+            if !rehearsal.fetch(has_time).unwrap_or(false) {
                 break;
             }
         }
@@ -110,8 +114,8 @@ impl Rehearsal {
         }
     }
 
-    /// Says whether anything was lacking. It fails only if none of that came.
-    fn fetch(&self) -> io::Result<bool> {
+    /// Says whether anything new has come. It fails only if all of a wave of reads does.
+    fn fetch(&self, has_time: &dyn Fn() -> bool) -> io::Result<bool> {
         let lacking = std::mem::take(&mut *self.lacking.lock()).into_iter().take(ROUND_PAGES);
         let parts =
             lacking.map(|(name, at)| (name.to_string(), at * PAGE_BYTES..(at + 1) * PAGE_BYTES));
@@ -119,8 +123,17 @@ impl Rehearsal {
             let are_adjacent = one.0 == next.0 && one.1.end == next.1.start;
             if are_adjacent { Ok((one.0, one.1.start..next.1.end)) } else { Err((one, next)) }
         }));
+        let mut has_any = false;
+        for wave in parts.chunks(self.prefetched.objects.reads_at_once()).take_while(|_| has_time())
+        {
+            has_any |= self.fetch_wave(wave)?;
+        }
+        Ok(has_any)
+    }
+
+    fn fetch_wave(&self, parts: &[(String, Range<u64>)]) -> io::Result<bool> {
         let Prefetched { objects, held, .. } = &*self.prefetched;
-        let mut answers = if parts.is_empty() { Vec::new() } else { objects.get_all(&parts) };
+        let mut answers = objects.get_all(parts);
         if answers.iter().all(Result::is_err) {
             return answers.pop().transpose().map(|_| false);
         }
@@ -157,7 +170,7 @@ struct ForClients(Rehearsal, String);
 
 impl Source for ForClients {
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        self.0.fetch()?;
+        self.0.fetch(&|| true)?;
         self.0.prefetched.read(&self.1, range)
     }
 
@@ -187,6 +200,7 @@ impl History {
     pub fn fetch_together(
         &self,
         positions: &[Position],
+        has_time: &dyn Fn() -> bool,
         read: impl Fn(&Chunk, Position) -> Result<(), Error> + Sync,
     ) -> usize {
         let place = |&it| Some((FileId::chunk(&self.table().by_position(it).ok()??), it));
@@ -194,7 +208,8 @@ impl History {
         let is_spare = items.first().is_some_and(|(id, _)| self.is_spare(*id));
         items.truncate(items.iter().take_while(|(id, _)| self.is_spare(*id) == is_spare).count());
         if !is_spare {
-            let has_fetched = self.prefetch(items.iter().copied(), |chunk, &it| read(chunk, it));
+            let has_fetched =
+                self.prefetch(items.iter().copied(), has_time, |chunk, &it| read(chunk, it));
             return if has_fetched { items.len() } else { 0 };
         }
         let Some(_turn) = self.gathering.try_lock() else { return 0 };
@@ -208,6 +223,7 @@ impl History {
     pub fn prefetch<T>(
         &self,
         items: impl Iterator<Item = (FileId, T)>,
+        has_time: &dyn Fn() -> bool,
         read: impl Fn(&Chunk, &T) -> Result<(), Error>,
     ) -> bool {
         let Some(archive) = self.archive() else { return true };
@@ -220,7 +236,7 @@ impl History {
         let mut chunks = BTreeMap::<_, Vec<T>>::new();
         items.for_each(|(id, item)| chunks.entry(id).or_default().push(item));
         chunks.retain(|id, _| !self.shelf().has(*id) && !self.is_spare(*id));
-        archive.prefetched.rehearse(|rehearsal| {
+        archive.prefetched.rehearse(has_time, |rehearsal| {
             chunks.retain(|id, items| {
                 open(rehearsal, *id)
                     .iter()

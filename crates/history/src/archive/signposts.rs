@@ -5,7 +5,7 @@
 //! to begin and what to fetch ahead. So a lost or spoiled one costs only time.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -28,6 +28,10 @@ const MOST_CUTS: u64 = MERGED.pow(3);
 const WIDTH: usize = 32;
 /// So many entries are fetched ahead at once. Each takes about 60 kB.
 const MOST_AHEAD: usize = 128;
+/// A step that the archive has failed reads the dates in so many local chunks. A stop waits for that.
+const DATED_PER_STEP: usize = 16;
+/// A client's read does so with this many, since the newest cut's list may be on its way.
+const DATED_PER_READ: usize = 2;
 
 type Account = (WalletId, Currency);
 
@@ -66,17 +70,21 @@ pub struct Signposts {
     history: Arc<History>,
     /// The lists that are known to be there. No two overlap.
     made: Mutex<BTreeMap<Span, Summary>>,
+    /// Those of cuts without a list, as read from their local chunks.
+    setbacks: Mutex<BTreeMap<u64, Setback>>,
 }
 
 impl Signposts {
     /// The archive is not asked for anything yet.
     pub fn new(archive: Arc<Archive>, history: Arc<History>) -> Self {
-        Self { archive, history, made: Mutex::default() }
+        Self { archive, history, made: Mutex::default(), setbacks: Mutex::default() }
     }
 
     /// Finds or makes the newest list that is lacking, and says whether any was. One thread calls this.
     pub fn step(&self) -> Result<bool, Error> {
-        self.step_from(0)
+        self.step_from(0).inspect_err(|_| {
+            self.setbacks_of(0..self.history.table().count(), DATED_PER_STEP);
+        })
     }
 
     fn step_from(&self, first: u64) -> Result<bool, Error> {
@@ -98,6 +106,7 @@ impl Signposts {
             let parts = Vec::from_iter(made.extract_if(inside, |_, _| true));
             made.insert(span, summary);
             drop(made);
+            self.setbacks.lock().retain(|number, _| !(span.first..span.end()).contains(number));
             parts.into_iter().try_for_each(|(part, _)| List::new(&self.archive, part).empty())?;
             return Ok(true);
         }
@@ -107,21 +116,37 @@ impl Signposts {
     /// Whether, in the first `count` cuts, no block from `time` on is dated before it, if that is known.
     pub fn dates_keep_to(&self, time: Timestamp, count: u64) -> Option<bool> {
         let keeps = |(date, timestamp): Setback| time <= date || timestamp < time;
-        let mut end = 0;
-        for (span, summary) in self.made.lock().iter() {
-            if std::mem::replace(&mut end, span.end()) != span.first {
-                return None;
-            }
-            if !keeps(summary.setback) {
-                return Some(false);
-            }
+        let first = self.history.table().by_time(time).ok()?.map_or(count, |cut| cut.number.0);
+        Some(self.setbacks_of(first..count, DATED_PER_READ)?.into_iter().all(keeps))
+    }
+
+    /// The setbacks of these cuts: from their lists, or else from local chunks, of which it reads
+    /// only so many. So an archive that is away hides nothing that the data folder shows.
+    fn setbacks_of(
+        &self,
+        Range { start, mut end }: Range<u64>,
+        mut reads: usize,
+    ) -> Option<Vec<Setback>> {
+        let mut setbacks = Vec::new();
+        while start < end {
+            let made = self.made.lock();
+            let before = made.range(..Span { first: end, count: 0 }).next_back();
+            let listed = before.filter(|it| end <= it.0.end()).map(|it| (it.0.first, it.1.setback));
+            drop(made);
+            let local = || {
+                let known = self.setbacks.lock().get(&(end - 1)).copied();
+                let setback = known.or_else(|| {
+                    reads = reads.checked_sub(1)?;
+                    self.local_setback(end - 1).ok()
+                })?;
+                self.setbacks.lock().insert(end - 1, setback);
+                Some((end - 1, setback))
+            };
+            let (first, setback) = listed.or_else(local)?;
+            setbacks.push(setback);
+            end = first;
         }
-        match count.saturating_sub(end) {
-            0 => Some(true),
-            // The list of the newest cut may be on its way.
-            1 => self.local_setback(end).ok().map(keeps),
-            _ => None,
-        }
+        Some(setbacks)
     }
 
     /// Searches ever later history for a movement of the account, from `start` on. Each item takes
@@ -138,8 +163,13 @@ impl Signposts {
             let later = made.iter().skip_while(|(span, _)| span.end() <= first).take(WIDTH);
             let lists = Vec::from_iter(later.map(|(span, summary)| (*span, *summary)));
             drop(made);
-            let (found, (last, _)) =
-                self.find(lists, hash_of(account), start..=Position(u64::MAX), (false, 1))?;
+            let (found, (last, _)) = self.find(
+                lists,
+                hash_of(account),
+                start..=Position(u64::MAX),
+                (false, 1),
+                &|| true,
+            )?;
             first = last.end();
             Some(found.first().copied())
         })
@@ -156,8 +186,13 @@ impl Signposts {
         let mut fetched_from = Position(u64::MAX);
         move |position| {
             if position < fetched_from && has_time() {
-                fetched_from =
-                    self.fetch_ahead(hash_of(account), position, count, Chunk::rehearse_receipt);
+                fetched_from = self.fetch_ahead(
+                    hash_of(account),
+                    position,
+                    count,
+                    &has_time,
+                    Chunk::rehearse_receipt,
+                );
             }
             count = count.saturating_sub(1);
             has_time()
@@ -171,7 +206,7 @@ impl Signposts {
         move |position, cuts| {
             if position < fetched_from {
                 let read = |chunk: &Chunk, _| chunk.rehearse_book(book, start);
-                fetched_from = self.fetch_ahead(hash_of_book(book), position, cuts, read);
+                fetched_from = self.fetch_ahead(hash_of_book(book), position, cuts, &|| true, read);
             }
         }
     }
@@ -182,6 +217,7 @@ impl Signposts {
         account: u64,
         position: Position,
         count: usize,
+        has_time: &dyn Fn() -> bool,
         read: impl Fn(&Chunk, Position) -> Result<(), Error> + Sync,
     ) -> Position {
         let (history, count) = (&self.history, count.min(MOST_AHEAD));
@@ -193,9 +229,9 @@ impl Signposts {
         let earlier = made.range(..Span { first: cut.number.next().0, count: 0 }).rev().take(WIDTH);
         let lists = Vec::from_iter(earlier.map(|(span, summary)| (*span, *summary)));
         drop(made);
-        let found = self.find(lists, account, Position(0)..=position, (true, count));
+        let found = self.find(lists, account, Position(0)..=position, (true, count), has_time);
         let Some((found, (_, oldest))) = found else { return cut.first_position };
-        match history.fetch_together(&found, read) {
+        match history.fetch_together(&found, has_time, read) {
             fetched if fetched == found.len() && fetched < count => oldest.start,
             0 => position,
             fetched => found[fetched - 1],
@@ -203,13 +239,14 @@ impl Signposts {
     }
 
     /// Looks in all of `lists` at once, or in the first while too many others do so. It also gives
-    /// the last that it looked in.
+    /// the last that it looked in. It finds nothing once the time is up.
     fn find(
         &self,
         mut lists: Vec<(Span, Summary)>,
         account: u64,
         positions: RangeInclusive<Position>,
         way @ (_, limit): (bool, usize),
+        has_time: &dyn Fn() -> bool,
     ) -> Option<(Vec<Position>, (Span, Summary))> {
         let [start, end] =
             [positions.start(), positions.end()].map(|it| Signpost::new(account, *it));
@@ -218,9 +255,12 @@ impl Signposts {
         };
         let prefetched = &self.archive.prefetched;
         let mut unread = lists.clone();
-        let had_turn = prefetched.rehearse(|it| {
+        let had_turn = prefetched.rehearse(has_time, |it| {
             unread.retain(|list| look(list, &|name, range| it.read(name, range)).is_none());
         });
+        if !has_time() {
+            return None;
+        }
         lists.truncate(if had_turn { WIDTH } else { 1 });
         let get: Get = &|name, range| prefetched.read(name, range);
         let found = lists.iter().filter_map(|list| look(list, get)).flatten().take(limit);

@@ -26,8 +26,6 @@ struct State {
     lacks: BTreeSet<Lack>,
     /// Whether the first of those has been noted since anybody asked.
     has_new_damage: bool,
-    /// Whether the archiver has failed to store anything since the first lack was noted.
-    is_refused: bool,
     /// The local chunks that the archive took at the last try, and did not give back.
     unreadable: BTreeSet<Lack>,
     /// Whether the last try at a chunk has ended with a sound copy. A stored seal says so of those under it.
@@ -69,11 +67,6 @@ impl Standing {
         self.0.lock().lacks.contains(&Lack::TrueSeal)
     }
 
-    /// Whether a lack stays because the archive is out of reach, or takes nothing.
-    pub fn is_refused(&self) -> bool {
-        self.0.lock().is_refused
-    }
-
     /// Whether anything is lacking, apart from local chunks that the archive will not give back. Those
     /// stay in the data folder (A2).
     pub fn lacks_more_than_copies(&self) -> bool {
@@ -100,11 +93,6 @@ impl Standing {
     pub(super) fn on_seal_stored(&self, cut: CutNumber) {
         self.expect_seal(cut);
         self.0.lock().tries.retain(|chunk, is_sound| chunk.number > cut || !*is_sound);
-    }
-
-    pub(super) fn on_refused(&self) {
-        let mut state = self.0.lock();
-        state.is_refused = !state.lacks.is_empty();
     }
 
     pub(crate) fn stored_seal(&self) -> Option<CutNumber> {
@@ -152,7 +140,6 @@ impl Standing {
         let mut state = self.0.lock();
         let left = inventory.lacks.iter().chain(state.lacks.difference(suspects));
         state.lacks = left.take(MAX_DOUBTS).copied().collect();
-        state.is_refused &= !state.lacks.is_empty();
         state.reached = inventory.epoch.min(state.stored.0);
     }
 }

@@ -10,7 +10,7 @@ use tidewater_history::{
 };
 use tidewater_lab_disk::{MemoryDisk, MemoryObjects, ObjectFaults};
 use tidewater_ledger::{ExecutedBlock, Ledger};
-use tidewater_protocol::{BlockRef, BlockResults, Cut, CutNumber, Epoch, Height, Position};
+use tidewater_protocol::{BlockRef, BlockResults, Cut, CutNumber, Epoch, Height, Position, Seal};
 use tidewater_storage::{Identity, Options, Store};
 use tidewater_testkit::{START, TestNetwork};
 
@@ -58,6 +58,12 @@ impl Validator {
 
     /// Adds a sealed cut of one empty block.
     fn cut(&mut self) -> FileId {
+        let (chunk, seal) = self.unsealed_cut();
+        self.store.put_seal(&self.network.certify(seal.vote(Epoch(0)))).unwrap();
+        chunk
+    }
+
+    fn unsealed_cut(&mut self) -> (FileId, Seal) {
         let history = self.history.clone();
         let mut writer = ChunkWriter::new(CutNumber(history.table().count()), &self.tip.1);
         writer.add_block(&self.commit());
@@ -65,9 +71,7 @@ impl Validator {
         let mut draft = history.shelf().draft("chunk").unwrap();
         draft.append(&bytes).and_then(|()| draft.publish(FileId::chunk(&cut))).unwrap();
         history.table().append([cut]).unwrap();
-        let seal = history.table().seal(cut.number).unwrap().unwrap();
-        self.store.put_seal(&self.network.certify(seal.vote(Epoch(0)))).unwrap();
-        FileId::chunk(&cut)
+        (FileId::chunk(&cut), history.table().seal(cut.number).unwrap().unwrap())
     }
 
     fn archiver(&self, local_bytes: u64) -> Archiver {
@@ -302,4 +306,18 @@ fn a_start_reads_few_objects_of_a_long_table_and_still_mends_all_in_turn() {
         validator.run(&validator.archiver(u64::MAX), 1);
     }
     assert!((10..30).all(|group| validator.archive.cuts(group).is_ok()));
+}
+
+#[test]
+fn a1_a_block_is_archived_within_ten_minutes_although_an_earlier_seal_comes_meanwhile() {
+    let (mut validator, [_]) = Validator::with_cuts();
+    let archiver = validator.archiver(u64::MAX);
+    validator.run(&archiver, 1);
+    let seal = validator.unsealed_cut().1;
+    validator.commit();
+    validator.run(&archiver, 300);
+    validator.store.put_seal(&validator.network.certify(seal.vote(Epoch(0)))).unwrap();
+    validator.run(&archiver, 299);
+    assert_eq!(validator.newest_seal(), Some(1));
+    assert!(matches!(validator.archive.endings().unwrap()[..], [(Height(3), _)]));
 }

@@ -262,7 +262,13 @@ impl Backend for NodeBackend {
                 let goes_on =
                     parts.archiving.signposts.guide((wallet, currency), limit, page_timer());
                 if_signed(match debits {
-                    true => reader.debits((wallet, currency), cursor, limit, as_records(proofs)),
+                    true => reader.debits(
+                        (wallet, currency),
+                        cursor,
+                        limit,
+                        page_timer(),
+                        as_records(proofs),
+                    ),
                     false => reader.statement(
                         (wallet, currency),
                         cursor,

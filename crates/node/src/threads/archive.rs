@@ -10,12 +10,15 @@ use crate::parts::Parts;
 const IDLE_REST: Duration = Duration::from_millis(500);
 /// How soon a new archive gets the record of a loss that was accepted in this epoch.
 const LOSS_INTERVAL: Duration = Duration::from_secs(2);
+/// How often the archive must show its marker. The alert needs a failure in every ten minutes.
+const MARKER_INTERVAL: Duration = Duration::from_secs(10);
 
 /// All of them count their time from `began`.
 pub(crate) fn archive(parts: &Parts, began: Instant) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, archiving, .. } = parts;
     loop {
-        match archiving.archiver.step(began.elapsed()) {
+        let marked = archiving.require_marker_every(MARKER_INTERVAL, began.elapsed());
+        match marked.and_then(|()| archiving.archiver.step(began.elapsed())) {
             Ok(Work::None) => mailboxes.rest(IDLE_REST)?,
             Ok(work) => {
                 metrics.archived_segments.inc_by((work == Work::Copied).into());

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use tidewater_node::Hooks;
 
 use crate::forgetting::BEHIND_MARK;
-use crate::harness::wait_until;
+use crate::harness::{Testnet, wait_until};
 use crate::rebuilding::{accept, assert_all_have, in_archive, network, pay, stop_and_wipe_all};
 
 #[test]
@@ -124,4 +124,20 @@ fn a1_a_wipe_loses_nothing_more_if_an_old_chunk_was_gone_before_the_clean_stop()
             matches!(found, Ok(tidewater_client::Lookup::Settled(_, it)) if it.entry() == entry)
         });
     }
+}
+
+#[test]
+fn a1_a_first_start_on_a_bare_mount_point_counts_as_a_failure_of_the_archive() {
+    let mut testnet = Testnet::write(1);
+    testnet.configs[0].archive.needs_marker = true;
+    let archive = PathBuf::from(&testnet.configs[0].archive.location);
+    _ = fs::remove_dir_all(&archive);
+    fs::create_dir(&archive).unwrap();
+    testnet.start_the_rest();
+    pay(&testnet, 0, 1);
+    wait_until("it is counted", || {
+        testnet.metric(0, "tidewater_archive_failures_total") > Some(0.0)
+    });
+    fs::write(archive.join("tidewater-archive"), "").unwrap();
+    testnet.stop(0);
 }

@@ -193,8 +193,8 @@ impl Reader {
             let left = &positions[page.len()..];
             if fetched <= page.len() {
                 let ahead = &left[..left.len().min(RECORDS_AHEAD)];
-                fetched =
-                    page.len() + self.history().fetch_together(ahead, Chunk::rehearse_receipt);
+                fetched = page.len()
+                    + self.history().fetch_together(ahead, &|| true, Chunk::rehearse_receipt);
             }
             let is_near = |pair: &&[Position]| pair[1].0.wrapping_sub(pair[0].0) <= NEAR_POSITIONS;
             let near = left.windows(2).take_while(|it| it[0] <= it[1] && is_near(it)).count();

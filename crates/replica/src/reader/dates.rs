@@ -37,7 +37,9 @@ impl Reader {
                 let step = (high.0 - low.0).div_ceil(PROBES) as usize;
                 let probes = (low.0..high.0).step_by(step).map(Height);
                 let items = probes.clone().map(|it| (chunk.pages().id(), it));
-                shared.history.prefetch(items, |chunk, &height| chunk.results(height).map(drop));
+                shared
+                    .history
+                    .prefetch(items, &|| true, |chunk, &height| chunk.results(height).map(drop));
                 for height in probes {
                     if chunk.results(height)?.timestamp >= until {
                         high = height;

@@ -61,22 +61,22 @@ impl Reader {
     }
 
     /// Up to `limit` of the account's debits, going back in time from `cursor`. That is a debit, or
-    /// the cursor in an opening entry of a book.
+    /// the cursor in an opening entry of a book. The page ends early once the time is up.
     /// It goes on past a debit that lacks signatures, so that the whole page's are asked for at once.
     pub fn debits<E>(
         &self,
         account: Account,
         cursor: Option<Position>,
         limit: usize,
+        has_time: impl Fn() -> bool,
         present: impl Present<E>,
     ) -> Result<Statement<E>, ReadError> {
         let mut cursor = cursor.map(|near| self.debit_near(near, account)).transpose()?;
         let (mut page, mut credits) = (Statement { entries: Vec::new(), next: cursor }, 0);
         let mut failure = None;
-        for _ in 0..limit {
-            let Some(position) = cursor.filter(|_| credits <= CREDITS_PER_DEBIT * limit) else {
-                break;
-            };
+        for count in 0..limit {
+            let goes_on = credits <= CREDITS_PER_DEBIT * limit && (count == 0 || has_time());
+            let Some(position) = cursor.filter(|_| goes_on) else { break };
             let read = self.debit(position, account).and_then(|(run, debit)| {
                 let near = debit.towards_previous(position);
                 cursor = self.walk_to_debit(near, Position(0), account, &mut credits)?;

@@ -170,7 +170,7 @@ fn an_opening_entry_leads_to_exactly_the_earlier_debits() {
         let earlier = log[..opened.0 as usize].iter().rev().filter(is_debit);
         let page = rig
             .reader()
-            .debits((wallet, currency), Some(entry.position()), 100, Reader::proven)
+            .debits((wallet, currency), Some(entry.position()), 100, || true, Reader::proven)
             .unwrap();
         assert!(page.entries.iter().eq(earlier) && page.next.is_none());
         assert_eq!(page.entries.len() as u64, count);

@@ -45,7 +45,7 @@ fn position(entry: &ProvenTransfer) -> Position {
 fn all_debits(reader: &Reader, account: (WalletId, Currency), limit: usize) -> Vec<ProvenTransfer> {
     let (mut debits, mut cursor) = (Vec::new(), reader.latest_debit(account).unwrap());
     while cursor.is_some() {
-        let page = reader.debits(account, cursor, limit, Reader::proven).unwrap();
+        let page = reader.debits(account, cursor, limit, || true, Reader::proven).unwrap();
         assert_eq!(page.entries.first().map(position), cursor);
         debits.extend(page.entries);
         cursor = page.next;

@@ -182,6 +182,13 @@ fn w16_history_is_fetched_for_a_missing_archive_but_does_not_fill_the_disk() {
         assert!(rig.store.available_bytes().unwrap() > room_bytes * 3 / 4);
 
         rig.disk.set_capacity(None);
+        if !is_unmounted {
+            // The data folder gets all history, but an archive that is known to lack it counts (A6).
+            assert!((0..90).all(|_| rig.supply(&peer)));
+            rig.assert_has_cuts_of(&peer);
+            assert!(rig.reads_all());
+            rig.objects().faults.lock().is_full = false;
+        }
         rig.mend(&peer);
         rig.assert_stands_alone();
     }
