@@ -76,6 +76,21 @@ fn t2_no_balance_has_a_false_date_once_the_clocks_are_right() {
 }
 
 #[test]
+fn t2_no_receipt_has_a_false_date_after_a_small_step_back() {
+    let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
+    server.set_ahead(7 * SECOND);
+    testnet.start(0, server.hooks());
+    wait_for_service(&testnet, 0, 7 * SECOND);
+    server.set_ahead(Duration::ZERO);
+    let transfer = testnet.transfer();
+    wait_until("a receipt", || {
+        let date = testnet.pay(0, &transfer).map(|it| it.results.statement.date());
+        assert!(!date.is_ok_and(|it| it > now() + 3 * SECOND));
+        date.is_ok()
+    });
+}
+
+#[test]
 fn t2_each_form_of_a_statement_shows_a_payment_that_was_dated_ahead() {
     let (testnet, _) = with_the_ledger_ahead();
     let (wallet, usd) = (payer().id(), Currency::USD);
