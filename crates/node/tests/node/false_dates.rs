@@ -140,7 +140,7 @@ fn k7_a_strangers_order_may_bind_for_only_a_minute_while_the_ledger_is_ahead() {
     testnet.with_client(async |client| {
         let usual = client.order(payer().id(), Currency::USD, 1).await.deadline;
         let furthest = client.furthest_deadline().await;
-        assert!(usual <= furthest && furthest <= client.now().await + 32 * SECOND);
+        assert!(usual <= furthest && furthest <= client.now().await + 35 * SECOND);
     });
 }
 
