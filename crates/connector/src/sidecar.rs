@@ -126,17 +126,13 @@ impl Sidecar {
     }
 
     /// Whether the validators have let this copy read the log without a member's pass, when it last asked.
-    pub async fn reads_the_log(&self) -> sqlx::Result<bool> {
-        Ok(query("SELECT 1 FROM log_access").fetch_optional(&self.files[0]).await?.is_some())
+    pub async fn log_access(&self) -> sqlx::Result<Option<bool>> {
+        query_scalar("SELECT is_allowed FROM log_access").fetch_optional(&self.files[0]).await
     }
 
-    pub async fn note_reading_the_log(&self, is_allowed: bool) -> sqlx::Result<()> {
-        let text = if is_allowed {
-            "REPLACE INTO log_access VALUES (1)"
-        } else {
-            "DELETE FROM log_access"
-        };
-        query(text).execute(&self.files[0]).await.map(drop)
+    pub async fn note_log_access(&self, is_allowed: bool) -> sqlx::Result<()> {
+        let replace = query("REPLACE INTO log_access VALUES (1, $1)").bind(is_allowed);
+        replace.execute(&self.files[0]).await.map(drop)
     }
 
     /// Since the database's last rewind, or a later one that it has lost.

@@ -16,5 +16,5 @@ CREATE TABLE IF NOT EXISTS beginnings (position BIGINT PRIMARY KEY) WITHOUT ROWI
 -- How far the feed had come when this copy learned of the wallet's `since`.
 CREATE TABLE IF NOT EXISTS learned (wallet TEXT PRIMARY KEY, position BIGINT NOT NULL) WITHOUT ROWID;
 
--- It has a row while the validators let this copy read the log without a member's pass.
-CREATE TABLE IF NOT EXISTS log_access (only_row BIGINT PRIMARY KEY) WITHOUT ROWID;
+-- Whether the validators have let this copy read the log without a member's pass, when it last asked.
+CREATE TABLE IF NOT EXISTS log_access (only_row BIGINT PRIMARY KEY, is_allowed BOOLEAN NOT NULL) WITHOUT ROWID;

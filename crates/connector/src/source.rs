@@ -60,14 +60,19 @@ impl Source {
         payer: &Payer,
         watchlist: &Watchlist,
     ) -> Result<Self, FeedError> {
-        let has_pass = payer.client.has_members_pass();
+        let (has_pass, had_log) =
+            (payer.client.has_members_pass(), watchlist.sidecar.log_access().await?);
         if !has_pass
-            && !watchlist.sidecar.reads_the_log().await?
+            && had_log != Some(true)
             && let Ok(Some(statements)) = Self::statements(start, payer, watchlist).await
         {
-            match payer.client.check_log_access().await {
-                Ok(()) => watchlist.sidecar.note_reading_the_log(true).await?,
-                Err(ReadError::Forbidden(_)) => return Ok(statements),
+            // Until its own validator has answered once, a member's token looks like a sponsor's.
+            match payer.client.check_log_access(had_log.is_none()).await {
+                Ok(()) => watchlist.sidecar.note_log_access(true).await?,
+                Err(ReadError::Forbidden(_)) => {
+                    watchlist.sidecar.note_log_access(false).await?;
+                    return Ok(statements);
+                }
                 Err(error) => return Err(error.into()),
             }
         }
@@ -120,7 +125,7 @@ impl Source {
                     Ok(Err(denial @ ReadError::Forbidden(_)))
                         if !payer.client.has_members_pass() =>
                     {
-                        watchlist.sidecar.note_reading_the_log(false).await?;
+                        watchlist.sidecar.note_log_access(false).await?;
                         *self = Self::statements(*next, payer, watchlist).await?.ok_or(denial)?;
                     }
                     Ok(Err(error)) => return Err(error.into()),
@@ -155,7 +160,7 @@ impl Watchlist {
         let Some(&wallet) = wallets.into_iter().find(|&&it| !client.has_pass_for(it)) else {
             return Ok(());
         };
-        match client.check_log_access().await {
+        match client.check_log_access(false).await {
             Ok(()) => Ok(()),
             Err(denial @ ReadError::Forbidden(_)) => Err(CallError::Forbidden(wallet, denial)),
             Err(error) => Err(CallError::Unchecked(error)),

@@ -17,6 +17,7 @@ use tidewater_connector::{
     Threshold, Watchlist, Webhook, WebhookError,
 };
 use tidewater_protocol::{HoldTerms, Position, PublicKey, WalletId};
+use tokio::net::TcpListener;
 
 use crate::connection::{Connection, OUTBOX, trimmed};
 use crate::output::{Ending, Output};
@@ -228,13 +229,7 @@ impl Connect {
             .transpose()
             .map_err(|why| anyhow!("--low-balance: {why}"))?;
         watchlist.always_watch(own.into_iter().chain(listed.concat()).collect(), &payer).await?;
-        let port =
-            tidewater_api::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
-        let url = format!("http://{}", port.local_addr()?);
-        // Standard output may be the same stuck pipe, or full disk, as the log.
-        thread::spawn(move || {
-            output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))
-        });
+        let port = listen_and_say_so(listen, output)?;
         Err(Connector {
             payer,
             store,
@@ -249,6 +244,17 @@ impl Connect {
         .await
         .into())
     }
+}
+
+fn listen_and_say_so(address: SocketAddr, output: Output) -> anyhow::Result<TcpListener> {
+    let port =
+        tidewater_api::listen(address).with_context(|| format!("cannot listen on {address}"))?;
+    let url = format!("http://{}", port.local_addr()?);
+    // Standard output may be the same stuck pipe, or full disk, as the log.
+    thread::spawn(move || {
+        output.show(&json!({ "url": url }), format!("Serving {url}/v1/openapi.json"))
+    });
+    Ok(port)
 }
 
 fn read_wallets(path: &Path) -> anyhow::Result<Vec<WalletId>> {

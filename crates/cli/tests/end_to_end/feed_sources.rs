@@ -4,8 +4,8 @@ use serde_json::json;
 
 use crate::connector::{Connector, amounts_of};
 use crate::connector_keys::payment;
-use crate::feed::pay;
-use crate::harness::{ALICE, BOB, Folder, eventually, signal};
+use crate::feed::{pay, shell};
+use crate::harness::{ALICE, BOB, Folder, Localnet, eventually, signal};
 
 const CAROL: &str = "localnet/wallets/carol.key";
 const FOUR: &str = "--private --validators 4";
@@ -19,14 +19,63 @@ fn watch_carol(folder: &Folder, connector: &Connector) -> u16 {
     connector.call("watched", Some(json!({ "wallets": [folder.wallet(CAROL).id()] }))).0
 }
 
+/// Starts the folder's network again, with this credential at validator 3. It gives Bob's options too.
+fn with_credential(folder: &Folder, credential: &str) -> (Localnet, String) {
+    let made = folder.run(&format!("--json credential {credential}")).json(0);
+    let settings = "localnet/validator-3/node.toml";
+    folder.write(settings, folder.read(settings) + "\n" + made["settings"].as_str().unwrap());
+    let (member, token) =
+        (folder.genesis().validators[3].governance_key, made["token"].as_str().unwrap());
+    (folder.localnet_with(FOUR), format!("--key {BOB} --validator {member} --token {token}"))
+}
+
+fn sponsored(folder: &Folder) -> (Localnet, String) {
+    drop(folder.localnet_with(FOUR));
+    with_credential(folder, &format!("bank --wallet {}", folder.wallet(BOB).id()))
+}
+
+#[test]
+fn a_feed_starts_again_while_its_sponsor_is_down() {
+    let folder = Folder::new();
+    let (localnet, options) = sponsored(&folder);
+    wait_for(&Connector::start(&folder, &options), &["25.00"]);
+    signal("KILL", localnet.validator_processes()[3]);
+    pay(&folder, BOB, "2");
+    wait_for(&Connector::start(&folder, &options), &["25.00", "2.00"]);
+}
+
 #[test]
 fn a_feed_begins_while_its_sponsor_is_down() {
     let folder = Folder::new();
-    let localnet = folder.localnet_with(FOUR);
-    let sponsor = folder.genesis().validators[3].governance_key;
+    let (localnet, options) = sponsored(&folder);
     signal("KILL", localnet.validator_processes()[3]);
-    let options = format!("--key {BOB} --validator {sponsor} --token a-credential-of-that-member");
-    wait_for(&Connector::start(&folder, &options), &["25.00"]);
+    let connector = Connector::start(&folder, &options);
+    eventually("it has filed, or given up", || {
+        let (code, status) = connector.status();
+        code == 503 || status["next_position"] == 1
+    });
+    let movements = connector.movements("");
+    tidewater_testkit::expect_failure("remit-2", "it waits for its sponsor", || {
+        assert!(!movements.is_empty(), "it waits for its sponsor");
+    });
+}
+
+#[test]
+fn a_feed_with_only_a_members_token_misses_no_hold_if_it_begins_in_an_outage() {
+    let folder = Folder::new();
+    drop(folder.localnet_with(FOUR));
+    let (localnet, options) = with_credential(&folder, "connector");
+    signal("KILL", localnet.validator_processes()[3]);
+    let terms = format!("--to {BOB} --amount 1 --resolver {BOB} --expires-in 1h");
+    folder.run(&format!("--json hold --from {ALICE} {terms}")).json(0);
+    pay(&folder, BOB, "2");
+    let connector = Connector::start(&folder, &options);
+    connector.wait_for_status(503);
+    drop((connector, localnet));
+    let _localnet = folder.localnet_with(FOUR);
+    let connector = Connector::start(&folder, &options);
+    wait_for(&connector, &["25.00", "2.00"]);
+    assert!(connector.call("movements", None).1.get("holds").is_some());
 }
 
 #[test]
@@ -75,6 +124,23 @@ fn a_page_of_long_entries_is_cut_by_its_bytes_and_pruning_gets_through_them() {
     drop(connector);
     let connector = Connector::start(&folder, &format!("--key {ALICE} --keep 1s"));
     eventually("all are deleted", || connector.movements("").is_empty());
+}
+
+#[test]
+fn a_memo_takes_its_room_once_for_all_legs() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let connector = Connector::start(&folder, &format!("--from 1 --key {ALICE}"));
+    let (mut long, leg) = (payment(&folder, ALICE), payment(&folder, ALICE));
+    (long["memo"], long["more_legs"]) = ("a".repeat(4096).into(), vec![leg; 7].into());
+    assert_eq!(connector.order("payments", "K", long).0, 200);
+    wait_for(&connector, &["1.00"; 8]);
+    let sum = "sqlite3.connect('connector.db').execute('SELECT sum(length(json)) FROM movements')";
+    shell(&folder, &format!("python3 -c \"import sqlite3; print(*{sum}.fetchone())\" > bytes"));
+    let bytes: usize = folder.read("bytes").trim().parse().unwrap();
+    tidewater_testkit::expect_failure("remit-3", "it is stored for each leg", || {
+        assert!(bytes < 4 * 4096, "it is stored for each leg");
+    });
 }
 
 #[test]

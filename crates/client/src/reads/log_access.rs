@@ -6,6 +6,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_protocol::Position;
 use tidewater_rpc::LogQuery;
+use tonic::Code;
 
 use crate::error::Denials;
 use crate::transport::roster::Roster;
@@ -14,7 +15,8 @@ use crate::{Client, ReadError, Validator};
 impl Client {
     /// It succeeds if a validator that has the client's token serves it the log, or a quorum does, or f+1
     /// that no f+1 contradict. It is [`ReadError::Forbidden`] if f+1 refuse it, even if others are open.
-    pub async fn check_log_access(&self) -> Result<(), ReadError> {
+    /// With `needs_own_answer`, that also takes the refusal of each validator that has its token.
+    pub async fn check_log_access(&self, needs_own_answer: bool) -> Result<(), ReadError> {
         let endpoints = &self.directory().config.endpoints;
         let has_token = |it: &Validator| {
             endpoints.iter().any(|own| own.member == it.member && own.token.is_some())
@@ -32,6 +34,9 @@ impl Client {
                 match answer {
                     Ok(_) if is_own || served + 1 >= roster.committee.quorum() => return Ok(()),
                     Ok(_) => served += 1,
+                    Err(error) if is_own && needs_own_answer && !is_refusal(&error) => {
+                        return Err(error);
+                    }
                     Err(error) => {
                         verdict = verdict.and(denials.add(&error, roster.validators.len()))
                     }
@@ -44,4 +49,9 @@ impl Client {
         };
         self.in_newest_epoch(check).await
     }
+}
+
+fn is_refusal(error: &ReadError) -> bool {
+    let codes = [Code::PermissionDenied, Code::Unauthenticated];
+    matches!(error, ReadError::Call(status) if codes.contains(&status.code()))
 }
