@@ -11,3 +11,5 @@
 **Test.** `t2_no_receipt_has_a_false_date_after_a_small_step_back`, `t2_a_leader_holds_payments_back_for_just_as_long_as_its_date_would_be_false`, `t2_no_balance_has_a_false_date_once_the_clocks_are_right`.
 
 **Cost.** After a quorum's clocks step back by 2 to 8 s, payments wait for up to 6 s. That grows with `max_clock_skew_ms`, to 30 s if that is 5,000. After a larger step, reads wait for the next block, which takes up to 2 s.
+
+One run of the independent check, with seven validators at 100 transfers a second on a shared machine, found every date true with no exception. 916 of its answers came while the ledger's time was ahead.

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from dataclasses import dataclass, field
 
 import formats
-from formats import HOLD, NOTE, PAY, RELEASE, SETTLE, Transfer
+from formats import HOLD, NOTE, PAY, RELEASE, SEIZE, SETTLE, Transfer
 from state import State, codes
 
 # An account's credits stop moving its cursor after so many in a row, or so many movements in all.
@@ -101,8 +101,10 @@ class Books:
         is_entered = is_applied or (
             have_passed and transfer.claims and transfer.kind in (PAY, HOLD)
         )
-        for wallet, key in transfer.keys() if is_entered else []:
-            if transfer.claims and wallet not in self.open:
+        seizes = transfer.kind == SEIZE and not transfer.claims and self.state.version >= 8
+        keys = [(transfer.signers[0][0], transfer.reference)] if seizes else transfer.keys()
+        for wallet, key in keys if is_entered else []:
+            if (transfer.claims or seizes) and wallet not in self.open:
                 self.open[wallet] = self.opening(wallet, position)
             if book := self.open.get(wallet):
                 end = self.extend_window()
