@@ -18,3 +18,5 @@ A remake from the archive's checkpoint is not built. So a folder that an earlier
 **Tests.** `short_disks.rs` in the replica's tests.
 
 **Cost.** A short or full disk holds one more checkpoint's changes for each chunk that is unread or in doubt.
+
+**Still open.** That last case, which a damaged checkpoint beside a spoiled chunk can cause too: `w17_a_chunk_is_made_again_although_the_checkpoint_before_it_is_gone`.

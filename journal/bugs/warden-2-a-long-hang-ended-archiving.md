@@ -19,3 +19,7 @@ A mount that answers some calls and hangs on others for good still uses the pool
 **Tests.** `a_mount_that_replaces_a_hung_one_is_used_however_many_calls_have_failed`, `a_days_hang_takes_few_threads_and_is_probed_within_ten_minutes`.
 
 **Cost.** A replaced mount is found up to 85 s late after a hang of an hour, and seven minutes late after a day.
+
+**On real processes,** a hang of 762 s left each validator with about 95 threads in all, and every archive then caught up. The machine was shared.
+
+**Still open.** After a restart in the hang, `/ready` says `refilling` until the first review's calls have timed out. That took 22 and 26 s, where it had taken 60 to 92. `a_restart_beside_a_hung_archive_is_not_called_refilling` shows it.

@@ -12,3 +12,5 @@ Debits do not fetch ahead. Signposts list credits too, so anyone who pays an acc
 **Tests.** `a4_fetching_ahead_ends_when_the_pages_time_is_up`, `a_page_of_debits_ends_when_its_time_is_up_and_the_next_goes_on_from_there`.
 
 **Cost.** A page may pass its 2 s by one wave and one record. A folder's reads take up to 16 threads for each statement.
+
+**On real processes,** on a shared machine, the two pages now took 2.0 and 2.3 s, and the Python SDK got all 200 lines.

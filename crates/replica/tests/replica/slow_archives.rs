@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_history::{Archiver, Signposts};
 use tidewater_protocol::{Currency, Height};
 use tidewater_replica::{ReadError, Reader};
-use tidewater_testkit::{START, TestNetwork};
+use tidewater_testkit::{START, TestNetwork, expect_failure};
 
 use crate::archives::harm;
 use crate::history::{BLOCKS, History};
@@ -87,4 +87,28 @@ fn a6_peers_do_not_count_on_a_member_whose_archive_lacks_a_seal_and_takes_none()
     assert!((0..30).all(|_| !rig.stays()));
     rig.objects().faults.lock().is_full = false;
     assert!((0..60).any(|_| rig.stays()));
+}
+
+#[test]
+fn a6_peers_hear_what_whole_says_of_a_copy_that_the_archive_never_gives_back() {
+    expect_failure("listed-2", "only peers count it as whole", || {
+        let history = History::new();
+        let [mut rig, peer] = [(); 2].map(|()| Rig::aged(&history));
+        rig.objects().faults.lock().unreadable = Some(rig.chunk_name(3));
+        assert!(!rig.stays());
+        (0..90).for_each(|_| _ = rig.supply(&peer));
+        let is_complete = rig.reader().history().standing().reached_epoch().is_some();
+        assert!(is_complete || !rig.is_whole(), "only peers count it as whole");
+    });
+}
+
+/// Repair makes no step, as when its first listing hangs.
+#[test]
+fn a_restart_beside_a_hung_archive_is_not_called_refilling() {
+    expect_failure("warden-2", "it has joined nothing, and says refilling", || {
+        let history = History::new();
+        let mut rig = Rig::aged(&history).after_power_loss(0);
+        rig.keep();
+        assert!(!rig.reader().is_refilling(), "it has joined nothing, and says refilling");
+    });
 }
