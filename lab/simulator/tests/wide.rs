@@ -223,3 +223,8 @@ fn d22_a_member_whose_syncs_are_late_still_gets_whole_under_load() {
         passing(1, |_| Scenario::widened(5, 41_000_036, widenings.into()));
     });
 }
+
+#[test]
+fn a6_a_member_whose_archive_was_mounted_late_is_whole_only_once_that_rebuilds_it() {
+    passing(1, |_| Scenario::recovering_with(4, 5447, Widening::drawn(4, 5447)));
+}

@@ -28,7 +28,7 @@ use tidewater_storage::{Folder, Identity, Options, Store};
 use tidewater_upgrade::{OldFolder, OldLog, history_to_audit};
 use tokio::runtime::Runtime;
 
-use self::one_source::{OneSource, needing_nothing};
+use self::one_source::{OneSource, needing_no_validator};
 use crate::connection::{Connection, POLL_INTERVAL};
 use crate::files;
 use crate::output::{Ending, Output};
@@ -43,7 +43,7 @@ const CORES_PER_PART: usize = 4;
 const PARTS_BYTES: u64 = 4 << 30;
 
 #[derive(Args)]
-#[command(mut_arg("url", needing_nothing), mut_arg("token", needing_nothing))]
+#[command(mut_args(needing_no_validator))]
 pub struct Audit {
     /// It comes first, since each later field takes its options away.
     #[command(flatten)]

@@ -16,8 +16,9 @@ const NEEDING_A_VALIDATOR: [&str; 2] = ["url", "token"];
 pub struct OneSource;
 
 /// Leaves it to [`OneSource`] to demand `--validator`.
-pub fn needing_nothing(option: Arg) -> Arg {
-    option.requires(Resettable::Reset)
+pub fn needing_no_validator(option: Arg) -> Arg {
+    let needs_one = NEEDING_A_VALIDATOR.contains(&option.get_id().as_str());
+    if needs_one { option.requires(Resettable::Reset) } else { option }
 }
 
 impl FromArgMatches for OneSource {
