@@ -83,7 +83,7 @@ impl Node {
         let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
         let turn = TurnFile::open(&config.data, clock.now().ledger)?;
         restored.carryover.hold_turn_until(turn.ends_at().map(|it| clock.now().uptime_at(it)));
-        let mut machines = machines(config, hooks.machine, newest, &identity);
+        let mut machines = machines(config, hooks.machine, newest);
         let memory = memory.for_epoch(&seat.epochs, guests, restored.executed_timestamp);
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
@@ -216,16 +216,10 @@ fn plan_memory(
     Ok(memory)
 }
 
-fn machines(
-    config: &NodeConfig,
-    wrap: WrapMachine,
-    newest_version: u32,
-    identity: &Identity,
-) -> Machines {
+fn machines(config: &NodeConfig, wrap: WrapMachine, newest_version: u32) -> Machines {
     let join_lead = Duration::from_secs(config.snapshots.join_lead_s.into());
     let settings = tidewater_validator::Config { join_lead, ..Default::default() };
-    let voted_until = identity.voted_until;
-    Machines { settings, wrap, newest_version, signer: Contact::Unheard, voted_until }
+    Machines { settings, wrap, newest_version, signer: Contact::Unheard }
 }
 
 fn spawn_disk_threads(

@@ -27,7 +27,8 @@ pub struct LeftOut {
     /// Or before this.
     #[borsh(deserialize_with = "read_if_any")]
     pub lineage: Option<Lineage>,
-    /// Or before this: the latest timestamp that the keys had voted for. The signer fills it in.
+    /// Or before this: the latest timestamp that the keys had voted for, or zero. The signer fills it in.
+    /// A record without it is an earlier release's, which no loss block ends.
     #[borsh(deserialize_with = "read_if_any")]
     pub voted_until: Option<Timestamp>,
 }

@@ -141,7 +141,10 @@ impl Marks {
         if !self.may_accept_loss(network) {
             return Err(io::Error::other("it still has its mark"));
         }
-        self.left_out.write(&LeftOut { voted_until: self.time.get(network), ..left_out.clone() })
+        self.left_out.write(&LeftOut {
+            voted_until: Some(self.time.get(network).unwrap_or_default()),
+            ..left_out.clone()
+        })
     }
 
     pub(crate) fn left_out(&self, network: NetworkId) -> io::Result<Option<LeftOut>> {

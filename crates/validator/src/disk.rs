@@ -329,8 +329,8 @@ pub struct Restored {
     pub roll_call: SignerSet,
     /// Whether it has.
     pub has_accepted_loss: bool,
-    /// If so, the timestamp of the latest block that its signer had voted for, or zero (S14).
-    pub voted_until: Timestamp,
+    /// If that awaits its loss block, the latest timestamp that its signer had voted for, or zero (S14).
+    pub voted_until: Option<Timestamp>,
     /// The height up to which the ledger has executed.
     pub executed_height: Height,
     /// The timestamp of the block at that height.

@@ -49,6 +49,8 @@ pub struct Restored {
     pub executed_at: Timestamp,
     /// The controller that the last epoch ended with (D2).
     pub controller: Option<Controller>,
+    /// Whether its operator has accepted a loss in this epoch.
+    pub has_accepted_loss: bool,
 }
 
 /// A summary for operators.
@@ -103,6 +105,7 @@ pub struct Dissemination {
     fetcher: Fetcher,
     server: Server,
     presence: Presence,
+    has_accepted_loss: bool,
     stands_aside: bool,
     next_wake: Uptime,
 }
@@ -158,6 +161,7 @@ impl Dissemination {
             fetcher: Fetcher::new(&limits),
             server: Server::new(&limits),
             presence: Presence::new(&limits, committee.quorum()),
+            has_accepted_loss: restored.has_accepted_loss,
             stands_aside: false,
             next_wake: now.uptime + limits.period(),
             committee,
@@ -179,6 +183,12 @@ impl Dissemination {
             this.admission_late_until = step.now + late_by;
             this.author.submit(step.now, client, transfers);
         });
+    }
+
+    /// Whether these transfers must wait for the next epoch, given which of them claim in books. Only
+    /// that epoch tells clients that a loss may have undone a rejection (B8).
+    pub fn bars(&self, mut do_claim: impl Iterator<Item = bool>) -> bool {
+        self.has_accepted_loss && do_claim.any(|it| it)
     }
 
     /// Whether the last write failed, so that no transfer is to be submitted (D15).

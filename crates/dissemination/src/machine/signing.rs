@@ -97,6 +97,7 @@ impl Dissemination {
         if self.holdings.get(&digest).is_some() {
             self.take_if_wanted(step, batch);
         } else if self.is_acceptable(step.clocks.ledger, &header)
+            && !self.bars(batch.views().map(|it| it.needs_books()))
             && self.intake.has_room(step, &header, self.holdings.usage(from))
         {
             let live_validators = self.presence.live_validators(step.now);

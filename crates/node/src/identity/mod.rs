@@ -4,16 +4,20 @@ mod opening;
 mod trust;
 
 use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use parking_lot::Mutex;
+use tidewater_ordering::Mark;
 use tidewater_protocol::{
     Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, Timestamp,
     ValidatorIndex,
 };
 use tidewater_replica::Undone;
-use tidewater_setup::{Custody, FileError, InFile, Keyring, NodeConfig, ValidatorKeys, parse_file};
-use tidewater_signer::Caller;
+use tidewater_setup::{
+    Custody, FileError, InFile, Keyring, NodeConfig, SetupError, ValidatorKeys, parse_file,
+};
+use tidewater_signer::{Caller, Request};
 use tidewater_storage::Store;
 use tidewater_storage::disk::Objects;
 
@@ -29,10 +33,10 @@ pub(crate) struct Identity {
     pub(crate) founders: Arc<Committee>,
     pub(crate) keyring: Keyring,
     loss: Option<AcceptedLoss>,
-    /// Whether that loss may outlast its epoch. Only the signer can tell that it has not ended (S14).
-    is_loss_open: AtomicBool,
-    /// The latest timestamp that the signer had voted for when it was accepted, or zero.
-    pub(crate) voted_until: Timestamp,
+    /// While that awaits its loss block, the latest timestamp that the signer had voted for (S14).
+    /// Only the signer can tell that it has not ended long ago.
+    voted_until: Mutex<Option<Timestamp>>,
+    data: PathBuf,
 }
 
 /// What a start has learned of an accepted loss.
@@ -43,8 +47,10 @@ pub(crate) struct Recalled {
     is_damaged: bool,
     /// Whether the signer has none. It drops its record once it has voted as usual in a later epoch.
     is_over: bool,
-    /// See [`Identity::voted_until`]. There is none unless the signer has shown its record.
+    /// See [`Identity::voted_until`].
     voted_until: Option<Timestamp>,
+    /// The signer's mark, if it has a record.
+    mark: Option<Mark>,
 }
 
 /// This validator's place in one epoch.
@@ -60,6 +66,8 @@ pub(crate) struct Seat {
     pub(crate) loss: Option<AcceptedLoss>,
     /// Whom that leaves out.
     left_out: SignerSet,
+    /// See [`Identity::voted_until`].
+    pub(crate) voted_until: Option<Timestamp>,
     /// The handover of a later epoch in which it has left members out, as after a restore.
     pub(crate) later_loss: Option<Digest>,
 }
@@ -90,8 +98,8 @@ impl Identity {
 
         let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
         let loss = AcceptedLoss::read(&config.data);
-        let (is_loss_open, voted_until) = Default::default();
-        Ok((Self { genesis, founders, keyring, loss, is_loss_open, voted_until }, opening))
+        let (voted_until, data) = (Mutex::default(), config.data.clone());
+        Ok((Self { genesis, founders, keyring, loss, voted_until, data }, opening))
     }
 
     /// Gives a folder that is about to be rebuilt the loss that its archive knows of.
@@ -122,7 +130,18 @@ impl Identity {
         let is_damaged = match AcceptedLoss::recall_with_time(custody, &seat) {
             Ok(recalled) => {
                 let (is_over, (loss, voted_until)) = (recalled.is_none(), recalled.unzip());
-                return Ok((Recalled { is_over, loss, is_damaged: false, voted_until }, None));
+                let (network, voted_until) = (self.founders.network(), voted_until.flatten());
+                let ask = || {
+                    custody
+                        .call(network, &seat.keys, &Request::Status)?
+                        .into_mark()
+                        .map_err(SetupError::Signer)
+                };
+                let mark = (!is_over).then(ask).transpose()?;
+                return Ok((
+                    Recalled { is_over, loss, is_damaged: false, voted_until, mark },
+                    None,
+                ));
             }
             Err(error) => matches!(error, NodeError::DamagedLossRecord),
         };
@@ -132,7 +151,8 @@ impl Identity {
         let archived = is_due.then(|| AcceptedLoss::archived(self, archive)).flatten();
         let archived = archived.filter(|it| it.holds_in(&seat));
         let late = LateRecall::new(seat, archived.clone().or(self.loss.clone()));
-        let recalled = Recalled { loss: archived, is_damaged, is_over: false, voted_until: None };
+        let recalled =
+            Recalled { loss: archived, is_damaged, is_over: false, voted_until: None, mark: None };
         Ok((recalled, (!is_damaged).then_some(late)))
     }
 
@@ -164,8 +184,12 @@ impl Identity {
             loss.write(&config.data)?;
             self.loss = Some(loss);
         }
-        self.is_loss_open = (recalled.voted_until.is_some() || recalled.is_damaged).into();
-        self.voted_until = recalled.voted_until.unwrap_or_default();
+        let epochs = self.seat_of(store).epochs;
+        let is_open = |it: &AcceptedLoss| !it.has_ended_in(&self.data);
+        *self.voted_until.lock() = (recalled.voted_until)
+            .or(recalled.is_damaged.then_some(Timestamp(0)))
+            .filter(|_| self.loss.as_ref().is_some_and(is_open));
+        recalled.mark.iter().try_for_each(|mark| self.on_handovers(&epochs, mark))?;
         // The records that are left may all be those of an earlier loss.
         if recalled.is_damaged
             && !self.seat_of(store).committee.configuration().rules().losses_end_epochs
@@ -175,9 +199,16 @@ impl Identity {
         Ok(())
     }
 
-    /// A quorum has gone on without accepting the loss, so it ends with this epoch.
-    pub(crate) fn on_loss_refuted(&self) {
-        self.is_loss_open.store(false, Relaxed);
+    /// Ends the acceptance if it has had its loss block. Call it before anything is signed in a new epoch.
+    pub(crate) fn on_handovers(&self, epochs: &Epochs, mark: &Mark) -> Result<(), FileError> {
+        let has_ended = self.loss.as_ref().is_some_and(|it| it.has_had_loss_block(epochs, mark));
+        if has_ended { self.end_acceptance() } else { Ok(()) }
+    }
+
+    /// No loss block is due for it any more, also after a restart.
+    pub(crate) fn end_acceptance(&self) -> Result<(), FileError> {
+        let was_open = self.voted_until.lock().take().is_some();
+        self.loss.iter().filter(|_| was_open).try_for_each(|it| it.note_end(&self.data))
     }
 
     fn seat_of(&self, store: &Store) -> Seat {
@@ -225,11 +256,11 @@ impl Identity {
         let caller = Custody::caller(committee.network(), &keys);
         let later_loss = self.loss.as_ref().and_then(|it| it.handover_beyond(&epochs));
         let (loss, left_out) = Default::default();
-        let seat = Seat { me, caller, epochs, committee, keys, loss, left_out, later_loss };
-        let is_open = self.is_loss_open.load(Relaxed);
-        let holds = |it: &AcceptedLoss| {
-            it.holds_in(&seat) || (is_open && it.awaits_loss_block(&seat.epochs))
-        };
+        let has_block = self.loss.as_ref().is_some_and(|it| it.has_loss_block(&epochs));
+        let voted_until = self.voted_until.lock().filter(|_| has_block);
+        let seat =
+            Seat { me, caller, epochs, committee, keys, loss, left_out, voted_until, later_loss };
+        let holds = |it: &AcceptedLoss| it.holds_in(&seat) || voted_until.is_some();
         let loss = self.loss.clone().filter(holds);
         let left_out = loss.as_ref().map(|it| it.left_out_of(&seat.epochs)).unwrap_or_default();
         Seat { loss, left_out, ..seat }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
+use tidewater_ordering::Mark;
 use tidewater_protocol::{
     Configuration, Digest, Epoch, Epochs, Handover, Rank, SignerSet, Timestamp,
 };
@@ -22,6 +23,8 @@ use crate::identity::{Identity, Seat};
 use crate::{Custody, FileError, NodeConfig, NodeError};
 
 const FILE: &str = "accepted-loss";
+/// It has the hash of the record that has ended.
+const END_FILE: &str = "accepted-loss-ended";
 /// Room for a third of the largest committee.
 const MOST_BYTES: u64 = 64 << 10;
 /// So many earlier acceptances are remembered, since the signer's record must fit a page.
@@ -245,11 +248,11 @@ impl AcceptedLoss {
         Ok(Self::recall_with_time(custody, seat)?.map(|(loss, _)| loss))
     }
 
-    /// With the latest timestamp that the signer had voted for, or zero.
+    /// With the latest timestamp that the signer had voted for, unless an earlier release wrote it.
     pub(crate) fn recall_with_time(
         custody: &Custody,
         seat: &Seat,
-    ) -> Result<Option<(Self, Timestamp)>, NodeError> {
+    ) -> Result<Option<(Self, Option<Timestamp>)>, NodeError> {
         Ok(match custody.call(seat.committee.network(), &seat.keys, &Request::LeftOut)? {
             Reply::LeftOut(Some(LeftOut {
                 handover,
@@ -261,7 +264,7 @@ impl AcceptedLoss {
                 ..
             })) => Some((
                 Self { handover, left_out: members, drop_id, acceptance, lineage },
-                voted_until.unwrap_or_default(),
+                voted_until,
             )),
             Reply::DamagedLeftOut => return Err(NodeError::DamagedLossRecord),
             _ => None,
@@ -291,23 +294,41 @@ impl AcceptedLoss {
         own.is_some() && own < other
     }
 
-    /// Whether a loss block has ended it. A backup can bring the loss block of an earlier acceptance
-    /// back, which must not count. A wrong clock costs one more loss block at most.
+    /// Whether a loss has been counted since its epoch began, be that this one or an earlier one.
     fn is_counted_in(&self, epochs: &Epochs) -> bool {
-        self.place_in(epochs).is_some_and(|(accepted_in, later)| {
-            let before = accepted_in.accepted_losses();
-            let counts = |it: &&&Handover| it.configuration.accepted_losses() > before;
-            let first = later.iter().find(counts);
-            first.is_some_and(|it| self.precedes(it.last.date()))
-                || epochs.newest().configuration().accepted_losses() > before + 1
-        })
+        let newest = epochs.newest().configuration().accepted_losses();
+        self.place_in(epochs).is_some_and(|(it, _)| it.accepted_losses() < newest)
     }
 
-    /// Whether it still awaits its loss block (S14). A handover that was made before, or is made again
-    /// from kept blocks, leads to an epoch in which the lost blocks may lie.
-    pub(crate) fn awaits_loss_block(&self, epochs: &Epochs) -> bool {
+    /// Whether it was accepted in a version that has loss blocks (S14).
+    pub(crate) fn has_loss_block(&self, epochs: &Epochs) -> bool {
         self.place_in(epochs).is_some_and(|(it, _)| it.rules().losses_end_epochs)
-            && !self.is_counted_in(epochs)
+    }
+
+    /// Whether a loss block has ended an epoch in which `mark` has pledged since this acceptance. Its
+    /// roll call was complete then. A handover that a backup has brought follows no such pledge.
+    pub(crate) fn has_had_loss_block(&self, epochs: &Epochs, mark: &Mark) -> bool {
+        let Some((accepted_in, later)) = self.place_in(epochs) else { return false };
+        let before = std::iter::once(accepted_in).chain(later.iter().map(|it| &it.configuration));
+        let ends_it = |(next, former): (&&Handover, &Configuration)| {
+            next.epoch == mark.epoch.next()
+                && next.configuration.accepted_losses() > former.accepted_losses()
+        };
+        mark.loss.is_none()
+            && !mark.is_blank_since(mark.anchor)
+            && later.iter().zip(before).any(ends_it)
+    }
+
+    /// Notes that it needs no loss block any more. The signer learns that only with a later vote.
+    pub(crate) fn note_end(&self, data: &Path) -> Result<(), FileError> {
+        let path = data.join(END_FILE);
+        write_file(&path, Digest::of(END_FILE, self).to_string())?;
+        create_folder(data).in_file(&path)
+    }
+
+    pub(crate) fn has_ended_in(&self, data: &Path) -> bool {
+        fs::read_to_string(data.join(END_FILE))
+            .is_ok_and(|it| it == Digest::of(END_FILE, self).to_string())
     }
 
     /// Those whom it leaves out, by their places in the newest committee. No member changes its name.
@@ -355,7 +376,7 @@ impl LateRecall {
     pub(crate) fn confirms(&self, custody: &Custody) -> io::Result<bool> {
         match AcceptedLoss::recall(custody, &self.seat) {
             // Only a start that has heard the signer can date a loss block, or carry on to a later epoch.
-            Ok(Some(recalled)) if recalled.awaits_loss_block(&self.seat.epochs) => Ok(false),
+            Ok(Some(recalled)) if recalled.has_loss_block(&self.seat.epochs) => Ok(false),
             Ok(recalled) => Ok(recalled.is_none() || recalled == self.assumed),
             // The next start decides whether it can do without the record.
             Err(NodeError::DamagedLossRecord) => Ok(false),

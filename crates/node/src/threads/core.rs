@@ -4,11 +4,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_protocol::{Block, Epoch, Lane, Now, Recipients, Timestamp, Uptime, ValidatorIndex};
+use tidewater_protocol::{Block, Epoch, Lane, Now, Recipients, Uptime, ValidatorIndex};
 use tidewater_replica::Error;
 use tidewater_validator::{
     Action, Carryover, Config, Contact, Event, Execution, Input, LossMessage, Machine, Message,
-    Restored, Validator, Write,
+    Restored, Status, Validator, Write,
 };
 use tokio::sync::watch;
 
@@ -23,7 +23,7 @@ use crate::recovery::loss_inquiry::LossInquiry;
 use crate::recovery::reception::Listener;
 use crate::recovery::standstill::Standstill;
 use crate::reports::members::Members;
-use crate::{MemoryPlan, NodeError, WrapMachine};
+use crate::{FileError, MemoryPlan, NodeError, WrapMachine};
 
 /// How stale the published status may be.
 const PUBLISH_GAP: Duration = Duration::from_millis(50);
@@ -37,8 +37,6 @@ pub(crate) struct Machines {
     /// What the last machine was told of the signer.
     pub(crate) signer: Contact,
     pub(crate) newest_version: u32,
-    /// See [`Restored::voted_until`].
-    pub(crate) voted_until: Timestamp,
 }
 
 impl Machines {
@@ -58,7 +56,7 @@ impl Machines {
             handover_hashes,
             roll_call: seat.roll_call(),
             has_accepted_loss: seat.loss.is_some(),
-            voted_until: self.voted_until,
+            voted_until: seat.voted_until,
             ..restored
         };
         let link_key = Arc::new(seat.keys.declaring_key());
@@ -194,10 +192,12 @@ impl<'a> Core<'a> {
     /// Replaces the machine. The ledger, the store, the links and the waiting clients all stay.
     fn enter_epoch(&mut self, carryover: Carryover) -> Result<(), Stop> {
         let (parts, began) = (self.parts, Instant::now());
-        if self.machine.status().ordering.is_loss_refuted {
-            parts.identity.on_loss_refuted();
-        }
+        self.note_refutation(&self.machine.status());
         let restored = parts.executor.lock().enter_epoch(carryover)?;
+        if let Contact::Present(mark) | Contact::Away(mark) = &self.machines.signer {
+            let ended = parts.identity.on_handovers(&parts.queries.reader.epochs(), mark);
+            ended.unwrap_or_else(warn_of_unnoted_end);
+        }
         let old = std::mem::replace(&mut self.seat, parts.enter_epoch().map_err(Stop::Failed)?);
         // The signer is called anew with new keys. Until it answers, a first vote would be lost (S10).
         if let Contact::Present(mark) = self.machines.signer
@@ -382,6 +382,16 @@ impl<'a> Core<'a> {
         self.parts.clock.timekeeper().on_committed(block);
     }
 
+    /// S14: a quorum has gone on without accepting the loss.
+    fn note_refutation(&self, status: &Status) {
+        if self.seat.voted_until.is_some()
+            && status.ordering.is_loss_refuted
+            && status.readiness.is_caught_up()
+        {
+            self.parts.identity.end_acceptance().unwrap_or_else(warn_of_unnoted_end);
+        }
+    }
+
     fn watch_clock(&mut self) {
         let fault = self.parts.clock.fault();
         match (std::mem::replace(&mut self.is_clock_wrong, fault.is_some()), fault) {
@@ -397,6 +407,7 @@ impl<'a> Core<'a> {
 
     fn publish(&mut self, now: Uptime) {
         let status = self.machine.status();
+        self.note_refutation(&status);
         let (round, leader) = (status.ordering.round, status.ordering.leader);
         if let Some(new) =
             leader.filter(|_| leader != self.progress.borrow().status.ordering.leader)
@@ -414,4 +425,9 @@ impl<'a> Core<'a> {
         self.progress.send_replace(progress);
         (self.published_at, self.publish_at) = (now, now + LONGEST_SLEEP);
     }
+}
+
+/// A full disk must not stop a validator for this.
+fn warn_of_unnoted_end(error: FileError) {
+    tracing::warn!(%error, "cannot note that the accepted loss has ended; a restart may wait for more members");
 }

@@ -155,10 +155,13 @@ impl Validator {
     fn on_input(&mut self, now: Uptime, input: Input, actions: &mut Vec<Action>) {
         match input {
             Input::Submit { ticket, client, arrived_at, checked_in, transfers } => {
+                let is_barred =
+                    self.dissemination.bars(transfers.iter().map(|it| it.1.needs_books()));
+                let verdict = self.refusal(now).or(is_barred.then_some(Refusal::Behind));
                 // D5: peers would take us for a liar. Its repeat is judged by this epoch's rules.
                 let is_outdated = checked_in != self.committee.epoch()
                     && !transfers.iter().all(|it| self.dissemination.allows(self.now, &it.1));
-                let verdict = self.refusal(now).or(is_outdated.then_some(leaving::HANDING_OVER));
+                let verdict = verdict.or(is_outdated.then_some(leaving::HANDING_OVER));
                 let verdict = verdict.map_or(Ok(()), Err);
                 if verdict.is_ok() {
                     let out = &mut self.from_dissemination;

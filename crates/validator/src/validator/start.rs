@@ -102,8 +102,7 @@ impl Validator {
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
         self.joiner.early_end = restored.early_end;
-        self.joiner.is_after_loss =
-            restored.has_accepted_loss && self.committee.configuration().rules().losses_end_epochs;
+        self.joiner.is_after_loss = restored.voted_until.is_some();
         self.joiner.least_lag = restored.carryover.least_lag;
         if restored.has_just_joined {
             self.joiner.on_joined(self.now);
@@ -146,6 +145,7 @@ fn for_dissemination(restored: &Restored) -> dissemination::Restored {
         executed: executed.collect(),
         executed_at: restored.executed_timestamp,
         controller: restored.carryover.controller,
+        has_accepted_loss: restored.has_accepted_loss,
     }
 }
 
@@ -158,7 +158,6 @@ fn for_ordering(restored: &Restored, committee: &Committee) -> ordering::Restore
     // A start that could not read the newest records has counted on from an older one.
     let restart = records.windows(2).rposition(|pair| pair[1].sequence <= pair[0].sequence);
     records.drain(..restart.map_or(0, |before| before + 1));
-    let has_loss_blocks = committee.configuration().rules().losses_end_epochs;
     ordering::Restored {
         records,
         blocks: restored.commits.iter().flat_map(|commit| &commit.blocks).cloned().collect(),
@@ -167,6 +166,6 @@ fn for_ordering(restored: &Restored, committee: &Committee) -> ordering::Restore
         deposed_at: restored.carryover.deposed_at.clone(),
         incumbent: restored.carryover.incumbent,
         roll_call: restored.roll_call.clone(),
-        acceptance: (restored.has_accepted_loss && has_loss_blocks).then_some(restored.voted_until),
+        acceptance: restored.voted_until,
     }
 }

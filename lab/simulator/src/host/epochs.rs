@@ -55,6 +55,7 @@ impl Seat {
         match acceptance.filter(|it| it.losses >= committee.configuration().accepted_losses()) {
             Some(Acceptance { voted_until, .. }) => {
                 let roll_call = committee.members().filter(|&it| it != me).collect();
+                let voted_until = Some(voted_until);
                 Restored { roll_call, has_accepted_loss: true, voted_until, ..restored }
             }
             None => restored,

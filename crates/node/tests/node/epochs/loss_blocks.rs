@@ -359,3 +359,64 @@ fn h12_a_signers_record_of_an_earlier_loss_refuses_no_current_folder() {
     testnet.start_the_rest();
     pay(&testnet, 0);
 }
+
+#[test]
+fn s14_an_acceptance_that_a_quorum_did_not_need_halts_no_later_start() {
+    let mut testnet = Testnet::running(4);
+    // The first declaration ends its epoch, and the second waits for G11's interval.
+    let mut newest = testnet.genesis.hash();
+    for _ in 0..2 {
+        testnet.stop(0);
+        accept_loss(&testnet.configs[0], newest).unwrap();
+        testnet.start_the_rest();
+        newest = testnet.wait_for_handover(0, 1);
+        pay(&testnet, 0);
+    }
+    [3, 0].into_iter().for_each(|index| testnet.stop(index));
+    testnet.start(0, Hooks::default());
+    pay(&testnet, 0);
+}
+
+#[test]
+fn s14_the_loss_block_ends_an_acceptance_whose_clock_was_ahead() {
+    let (mut testnet, _) = after_a_loss(Testnet::write(4), 1);
+    for index in 1..4 {
+        let absent = ["validator-0".into()];
+        accept_loss_without(&testnet.configs[index], testnet.genesis.hash(), &absent).unwrap();
+        let wall_clock = Arc::new(|| std::time::SystemTime::now() - Duration::from_secs(20));
+        testnet.start(index, Hooks { wall_clock, ..Hooks::default() });
+    }
+    pay(&testnet, 1);
+    let status = testnet.ask(1, async |it| it.governance().await).unwrap();
+    assert_eq!(status.configuration().accepted_losses(), 1);
+}
+
+#[test]
+fn s14_the_handovers_of_earlier_losses_end_no_acceptance() {
+    let mut testnet = Testnet::running(4);
+    stop_all(&mut testnet);
+    let restore = back_up_homes(&testnet, &[1, 2, 3]);
+    let (mut newest, mut held) = (testnet.genesis.hash(), None);
+    for epoch in 1..=2 {
+        accept_at_all(&testnet, newest);
+        testnet.start_the_rest();
+        newest = testnet.wait_for_handover(0, epoch);
+        held = Some((pay(&testnet, 0), save_handovers(&testnet, 0)));
+        (0..4).for_each(|index| _ = pay(&testnet, index));
+        stop_all(&mut testnet);
+    }
+    restore();
+    let (held, trusted) = held.unwrap();
+    for index in 1..4 {
+        fs::remove_file(testnet.mark_path(index)).unwrap();
+        accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
+        testnet.configs[index].trusted_handovers = Some(trusted.clone());
+        testnet.start(index, Hooks::default());
+    }
+    (1..4).for_each(|index| {
+        wait_until("it waits", || testnet.admin(index, "/ready").1.starts_with("recovering"));
+    });
+    testnet.start_the_rest();
+    testnet.wait_for_handover(1, 3);
+    wait_until("all have it", || (0..4).all(|index| has_receipt(&testnet, index, &held)));
+}
