@@ -202,7 +202,7 @@ impl Testnet {
     }
 
     /// Our time, or the ledger's if a loss block has put that ahead.
-    fn now(&self) -> Timestamp {
+    pub fn now(&self) -> Timestamp {
         let has_accepted = self.configs.iter().any(|it| it.data.join("accepted-loss").exists());
         let running =
             self.configs.iter().zip(&self.nodes).filter(|it| has_accepted && it.1.is_some());

@@ -38,7 +38,9 @@ pub fn pay(testnet: &Testnet, index: usize) -> Transfer {
     wait_until("it is paid", || {
         let outcome = testnet.pay(index, &transfer);
         // A loss block has come since it was signed.
-        if matches!(outcome, Err(Reason::DeadlinePassed)) {
+        if matches!(outcome, Err(Reason::DeadlinePassed))
+            && testnet.now() > transfer.id().deadline()
+        {
             transfer = testnet.transfer();
         }
         outcome.is_ok()
