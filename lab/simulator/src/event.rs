@@ -95,6 +95,8 @@ pub enum ClientEvent {
     Arrival,
     /// Unless a later attempt has been made, it is time for one.
     Retry(Caller),
+    /// Validators have called its deadline passed, so the caller looks whether the ledger has jumped.
+    Poll(Caller),
     Answer {
         caller: Caller,
         from: ValidatorIndex,

@@ -258,7 +258,8 @@ impl Clients {
             ClientEvent::Retry(caller) if self.is_latest(caller) => {
                 self.retry(caller, hosts, world)
             }
-            ClientEvent::Retry(_) => {}
+            ClientEvent::Poll(caller) if self.is_latest(caller) => self.poll(caller, world),
+            ClientEvent::Retry(_) | ClientEvent::Poll(_) => {}
             ClientEvent::Answer { caller, from, answer } => {
                 if self.flights[caller.flight].is_with_sdk {
                     self.hear_through_sdk(caller, from, answer, world);
@@ -359,6 +360,9 @@ impl Clients {
             }
             if is_open && matches!(failure, Failure::Refused(it) if !it.reason.is_about_timing()) {
                 self.end(flight, Ending::Refused, world);
+            } else if matches!(failure, Failure::Refused(it) if it.reason == Reason::DeadlinePassed)
+            {
+                self.poll(Caller { flight, attempt: 0, home }, world);
             } else {
                 let retry = ClientEvent::Retry(Caller { flight, attempt: 0, home });
                 let overdue_at =
@@ -368,6 +372,17 @@ impl Clients {
         }
         if is_any_sent_again {
             self.flush(home, hosts, world);
+        }
+    }
+
+    /// Validators' clocks may have jumped before the log has. The real SDK asks until it has a proof,
+    /// so it learns of the expiry with the jump, and not at the deadline that it had reckoned.
+    fn poll(&self, caller: Caller, world: &mut Surroundings<'_>) {
+        let deadline = world.true_time_of(self.flights[caller.flight].submission.id.deadline());
+        let (overdue_at, next_at) = (deadline.next(), world.now() + Duration::from_secs(1));
+        match overdue_at <= next_at {
+            true => world.agenda.schedule(overdue_at, Event::Client(ClientEvent::Retry(caller))),
+            false => world.agenda.schedule(next_at, Event::Client(ClientEvent::Poll(caller))),
         }
     }
 
