@@ -94,6 +94,7 @@ Read these twelve first. Each is listed again under its subject.
 - [What a quorum needs of a slow member](a-needed-member.md)
 - [A starved member's intake](a-starved-members-intake.md)
 - [Trying to break the lagging member, and the fewer passes](breaking-the-lagging-member.md)
+- [A height without execution](a-height-without-execution.md)
 
 ## Ordering and leaders
 
@@ -194,6 +195,7 @@ Read these twelve first. Each is listed again under its subject.
 - [Three clocks: uptime, the date and the ledger's time](three-clocks.md)
 - [A voter goes by its own clock](own-clock.md)
 - [Trying to break the fixes for time, lone members, recoveries and old versions](breaking-the-roots.md)
+- [Cut-offs and holds in real time](real-time-limits.md)
 
 ## Epochs and upgrades
 
@@ -224,6 +226,8 @@ Read these twelve first. Each is listed again under its subject.
 - [What limits one client, and the lab](a-faster-client.md)
 - [Outside signers, holds and proofs, from the user's side](holds-for-users.md)
 - [A signer that stays running](a-resident-signer.md)
+- [A queue before each outside signer](a-queue-before-each-signer.md)
+- [One line for all reads of the Rust client](one-line-for-all-reads.md)
 
 ## Paying once
 
@@ -241,6 +245,10 @@ Read these twelve first. Each is listed again under its subject.
 - [The Rust outbox on books](the-outbox-on-books.md)
 - [The Python outbox on books](books-in-python.md)
 - [Trying to break books](breaking-books.md)
+- [A fence for each key](a-fence-for-each-key.md)
+- [A horizon applies once](a-horizon-applies-once.md)
+- [One answer in Python and Java](one-answer-in-python-and-java.md)
+- [One place says "final"](one-place-says-final.md)
 
 ## The connector, the corridor and the gateway
 
@@ -258,6 +266,8 @@ Read these twelve first. Each is listed again under its subject.
 - [A review of the ISO 20022 gateway and of Java's grouped outbox](review-of-the-gateway.md)
 - [The Java outbox and the ISO 20022 gateway on books](the-gateway-on-books.md)
 - [The gateway asks other firms through its bank's connector](the-gateway-and-other-firms.md)
+- [The connector's look-ups go through the outbox](connector-look-ups.md)
+- [The gateway turns no doubt into an answer](the-gateway-and-doubt.md)
 
 ## The lab
 

@@ -108,6 +108,11 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [steps-2: a validator whose disk had long been full got no turn](steps-2-a-full-disk-gets-no-turn.md)
 - [turns-1: before version 6, an amendment can count on a member that has failed](turns-1-old-declarations-before-version-6.md)
 - [waits-2: the signer's first address hid the others](waits-2-one-timeout-for-the-signers-addresses.md)
+- [golive-1: an issuer's recovery key could not stop a thief](golive-1-an-issuers-recovery-key-cannot-stop-a-thief.md)
+- [golive-2: a change of keys changed no key, and said "In force"](golive-2-a-change-of-keys-changes-no-key.md)
+- [quorum-1: turning seizure off got honest validators banned](quorum-1-seizure-across-a-handover-bans-honest-validators.md)
+- [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md): **open**
+- [warden-7: a change of keys took a move back](warden-7-a-change-of-keys-takes-a-move-back.md)
 
 ## Accepted losses
 
@@ -153,6 +158,30 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [unloss-2: a signer's damaged record passed for no loss](unloss-2-a-damaged-record-at-the-signer.md)
 - [unloss-3: the member that held the blocks did not vote for their new proof](unloss-3-the-holder-does-not-vote.md)
 - [unloss-4: a backup gave void receipts while its signer was away](unloss-4-void-receipts-while-the-signer-is-away.md)
+- [admitted-5: a quick recovery paid a rejected order](admitted-5-a-quick-recovery-paid-a-rejected-order.md)
+- [admitted-7: a restored feed misses an accepted loss](admitted-7-a-restored-feed-misses-a-loss.md)
+- [listed-24: a member that hears too few others gives no old receipt](listed-24-a-lone-member-gives-no-receipt.md): **open**
+- [salvage-1: an acceptance blanked a later epoch](salvage-1-an-acceptance-blanked-a-later-epoch.md)
+- [salvage-2: a lost handover spoiled the best data folder](salvage-2-a-lost-handover-spoiled-the-best-folder.md)
+- [salvage-3: void receipts while the epoch went on](salvage-3-void-receipts-while-the-epoch-went-on.md)
+- [salvage-4: one backup stopped all true members](salvage-4-one-backup-stopped-all-true-members.md)
+- [salvage-5: erased keys end the network](salvage-5-erased-keys-end-the-network.md): **open**
+- [salvage-6: undone seals that were dated ahead](salvage-6-undone-seals-that-were-dated-ahead.md)
+- [salvage-7: a standstill in which nobody had forgotten](salvage-7-a-standstill-in-which-nobody-forgot.md)
+- [salvage-8: a joiner blocked the recovery](salvage-8-a-joiner-blocked-the-recovery.md): **open**
+- [salvage-9: an expired order was paid](salvage-9-an-expired-order-was-paid.md)
+- [salvage-10: an empty folder was refused](salvage-10-an-empty-folder-was-refused.md)
+- [salvage-11: a former member stops new clients](salvage-11-a-former-member-stops-new-clients.md): **open**
+- [salvage-12: a lost handover was made again](salvage-12-a-lost-handover-was-made-again.md)
+- [salvage-13: coded history failed a drop](salvage-13-coded-history-failed-a-drop.md)
+- [salvage-14: a true folder was refused](salvage-14-a-true-folder-was-refused.md)
+- [warden-1: a network that had lost everything started again](warden-1-a-network-that-had-lost-all-started-again.md)
+- [warden-3: a signer's image refused a true folder](warden-3-a-signers-image-refused-a-true-folder.md)
+- [warden-4: `--even-held` undid proven payments](warden-4-even-held-undid-proven-payments.md)
+- [wreck-1: a needless acceptance halted a quorum](wreck-1-a-needless-acceptance-halted-a-quorum.md)
+- [wreck-2: an acceptance outlived its loss block](wreck-2-an-acceptance-outlived-its-loss-block.md)
+- [wreck-3: an upgrade after an old loss halted](wreck-3-an-upgrade-after-an-old-loss-halted.md)
+- [wreck-4: an earlier loss ended an acceptance](wreck-4-an-earlier-loss-ended-an-acceptance.md)
 
 ## The ledger
 
@@ -175,6 +204,9 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [money-5: a stranger put a credit under his own reference on a statement](money-5-a-stranger-writes-on-a-statement.md)
 - [money-7: an earlier hold paid a wallet that demands consent](money-7-a-hold-pays-without-consent.md)
 - [payers-1: a plain transfer still paid twice after a policy's removal](payers-1-a-plain-transfer-passes-the-guard.md)
+- [admitted-9: a quorum can take a bank's money](admitted-9-a-quorum-takes-a-banks-money.md): **open**
+- [admitted-11: one customer can use up the resolvers' books for nothing](admitted-11-holds-use-up-the-resolvers-books.md): **open**
+- [ledgerside-7: a seizure was made twice under one reference](ledgerside-7-a-seizure-was-made-twice.md)
 
 ## Batches, overload and slow members
 
@@ -202,8 +234,15 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-28: among four, one liar drew history at full rate without end](known-28-one-liar-draws-history.md)
 - [known-32: among many heavy clients, light ones get no favour](known-32-light-clients-in-a-crowd.md)
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md): **open**
-- [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md)
-- [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md)
+- [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md): **open**
+- [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md): **open**
+- [brink-1: with f down, one slow member stopped every confirmed read](brink-1-slow-member-stops-reads-and-references.md)
+- [brink-2, quorum-2: a clock that steps 0.8 s ahead cuts the network to a quarter](brink-2-a-small-clock-step-throttles-the-network.md): **open**
+- [brink-3: late syncs at f+1 members cut the network to a third](brink-3-late-syncs-throttle-the-network.md): **open**
+- [brink-4: with f down, a lagging member keeps a client from finding the end of the log](brink-4-the-end-of-the-log-needs-a-quorum.md): **open**
+- [listed-12, listed-21: a member that catches up misjudges its own lag](listed-12-a-returners-backlog-counts-as-a-wait.md): **open**
+- [quorum-3: a member that was paused waited as long again](quorum-3-a-paused-member-waits-as-long-again.md)
+- [turncoat-3: one liar made a chosen validator refuse its clients](turncoat-3-late-batches-shut-an-honest-validator.md)
 
 ## Answers
 
@@ -251,6 +290,14 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [tally-2: f+1 slow clocks date payments back into an outage](tally-2-slow-clocks-after-an-outage.md)
 - [tally-3: after an outage of over a day, one stopped clock dates payments back](tally-3-one-stopped-clock-after-a-long-outage.md)
 - [tally-4: a paid settlement's reference is called expired](tally-4-a-paid-settlement-is-called-expired.md)
+- [admitted-10: a start with fast clocks ended every hold](admitted-10-fast-clocks-ended-every-hold.md)
+- [admitted-16: a proven period changed with no mark](admitted-16-a-proven-period-changed-with-no-mark.md)
+- [admitted-22: a CSV statement hid a final credit](admitted-22-a-csv-hid-a-final-credit.md)
+- [golive-4: a month that had not ended was "Proven complete"](golive-4-an-unfinished-month-was-proven-complete.md)
+- [listed-14: one crash and one fast clock stop four validators' payments](listed-14-a-fast-clock-stops-a-bare-quorum.md): **open**
+- [witness-1: an order was paid after its cut-off](witness-1-an-order-was-paid-after-its-cut-off.md)
+- [witness-2: the past was called the future](witness-2-the-past-was-called-the-future.md)
+- [witness-4: false dates after the clocks were right](witness-4-false-dates-after-the-clocks-were-right.md)
 
 ## Storage, the archive and audits
 
@@ -271,7 +318,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-5: operators who wipe every copy lose the history](known-5-wipes-without-a-turn.md)
 - [known-23: a start waited for its archive, although peers could help](known-23-a-start-waits-for-its-archive.md)
 - [known-24: archives that ended between a handover and its seal could not rebuild](known-24-archives-end-before-the-seal.md)
-- [known-25: a join that is slower than the network does not end](known-25-a-join-that-is-too-slow.md)
+- [known-25: a join that is slower than the network does not end](known-25-a-join-that-is-too-slow.md): **open**
 - [known-34: nobody got whole after all had lost one file of state](known-34-state-that-every-member-lost.md)
 - [known-35: a stranger's statement of coded history was slow](known-35-a-strangers-slow-statement.md)
 - [load-2: a sheet of the table that every member had lost was not taken from the archive](load-2-a-lost-sheet-is-never-mended.md)
@@ -376,9 +423,23 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [strain-2: the clean stop of a restored validator hid its last votes](strain-2-a-stop-hides-a-better-ending.md)
 - [strain-3: a late archive was never taken up, once a lagging peer had let its validator vote](strain-3-a-late-archive-after-a-vote.md)
 - [listing-1: a stop exited with 0 although the archive's copy had just failed to read back](listing-1-a-listing-vouched-for-an-unread-copy.md)
-- [tally-1: a restored data folder ignored its own archive](tally-1-a-restored-folder-ignores-its-archive.md)
+- [tally-1: a restored data folder ignored its own archive](tally-1-a-restored-folder-ignores-its-archive.md): **open**
 - [verdict-1: `audit --config` failed a healthy member after a kill](verdict-1-a-kill-before-the-seal-is-archived.md)
 - [verdict-3: coded reads waited 8 s for members that had died](verdict-3-coded-reads-wait-for-the-dead.md)
+- [admitted-19: an audit passed an emptied archive](admitted-19-an-audit-passed-an-emptied-archive.md)
+- [golive-5: history went to a bare mount point in silence](golive-5-a-bare-mount-point-was-silent.md)
+- [golive-8: the manual's variables broke an audit](golive-8-variables-broke-an-audit.md)
+- [listed-2: peers counted on a member whose archive refused repairs](listed-2-peers-counted-an-archive-that-refused-repairs.md): **open**
+- [outer-10: coded history needed a call that the documents do not name](outer-10-coding-needed-a-bulk-delete.md)
+- [steward-1: an audit called a true archive false](steward-1-an-audit-called-a-true-archive-false.md)
+- [steward-2: an audit missed a block that was there](steward-2-an-audit-missed-a-block-that-was-there.md)
+- [steward-3: a short disk could not make a spoiled chunk again](steward-3-a-short-disk-lost-a-chunk.md): **open**
+- [warden-2: a hung mount ended archiving until a restart](warden-2-a-long-hang-ended-archiving.md): **open**
+- [warden-6: an audit vouched for an archive with a gap](warden-6-an-audit-vouched-for-an-archive-with-a-gap.md)
+- [warden-8: a mended bucket key was never read](warden-8-a-mended-key-was-never-read.md)
+- [witness-3: with its archive away, a validator could not tell where a period ends](witness-3-an-absent-archive-hid-the-end-of-a-period.md)
+- [witness-6: a payment seemed to reach the archive after 16 minutes](witness-6-ten-minutes-in-real-time.md)
+- [witness-7: a page of a statement did not end after 2 s](witness-7-pages-did-not-end-after-two-seconds.md)
 
 ## The API and the process
 
@@ -388,8 +449,8 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [guards-1: a validator exited when it could open no file](guards-1-out-of-open-files.md)
 - [guards-2: strangers that were new each time kept out a light client with a token](guards-2-new-strangers-kept-out-a-token.md)
 - [known-19: one client's look-ups collapsed on starved cores](known-19-look-ups-on-starved-cores.md)
-- [known-26, in part: a look-up in the console silenced `/ready`](known-26-a-look-up-silences-ready.md)
-- [known-31, second half: the admin port had no login](known-31-the-admin-port-had-no-login.md)
+- [known-26, in part: a look-up in the console silenced `/ready`](known-26-a-look-up-silences-ready.md): **open**
+- [known-31, second half: the admin port had no login](known-31-the-admin-port-had-no-login.md): **open**
 - [known-31: a former member replayed the passes that it saw](known-31-passes-and-the-admin-port.md): **open**
 - [known-36: memory that the bound left out](known-36-memory-beyond-the-bound.md): **open**
 - [load-1: uploads that were cut off counted as open calls for ever](load-1-cut-uploads-stay-open.md)
@@ -435,6 +496,9 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [reading-8: `authorization: bearer` got 401](reading-8-bearer-in-lower-case.md)
 - [record-3: after a handover, a validator started with any memory setting](record-3-any-memory-setting-after-a-handover.md)
 - [waits-1: SIGTERM did not end a validator whose syncs hung](waits-1-sigterm-while-syncs-hang.md)
+- [ledgerside-1: one GET without a login killed a validator](ledgerside-1-one-get-kills-a-validator.md)
+- [outer-8: generated Go clients failed](outer-8-generated-go-clients.md)
+- [outer-9: a web cache gave private reads to strangers](outer-9-a-cache-gives-private-reads-to-strangers.md)
 
 ## Upgrades
 
@@ -508,6 +572,26 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [tellers-9: an early rejection was paid while its receipt could not be had](tellers-9-no-answer-passes-for-no-rejection.md)
 - [tellers-15: an answer that was not final had exit code 1](tellers-15-contested-exits-with-1.md)
 - [twice-2: untrue words about vetoes](twice-2-untrue-words-about-vetoes.md)
+- [admitted-3: a fee turned "rejected" and "cancelled" into "applied"](admitted-3-a-fee-turned-rejected-into-applied.md)
+- [admitted-4: with a horizon, another SDK's folder counted as empty](admitted-4-a-horizon-paid-again-from-a-kept-folder.md)
+- [admitted-20: the first release paid a used reference](admitted-20-the-first-release-paid-a-used-reference.md)
+- [admitted-23: with a horizon, a loss emptied a kept folder](admitted-23-a-loss-emptied-a-folder-with-a-horizon.md)
+- [courier-2: the receipt of a refused or cancelled payment said "applied"](courier-2-a-refusals-receipt-said-applied.md)
+- [final-1: a cancellation that met another note was not kept against a loss](final-1-a-cancellation-that-met-a-note-was-not-kept.md)
+- [final-2: eight fees hide the plain payment after them](final-2-eight-fees-hide-a-plain-payment.md): **open**
+- [final-3: the first release pays what another folder has paid](final-3-the-first-release-pays-what-another-folder-has-paid.md): **open**
+- [final-4: a seizure of version 7 is made again](final-4-a-seizure-of-version-7-is-made-again.md): **open**
+- [ledgerside-3: one key of a policy made look-ups and cancellations say "paid"](ledgerside-3-one-key-made-a-reference-look-paid.md): **open**
+- [ledgerside-3: the connector's look-ups had rules of their own (also admitted-3, ledgerside-9 and remit-10)](ledgerside-3-the-connectors-look-ups.md): **open**
+- [ledgerside-4: `payment sign` hid a reference that it used up](ledgerside-4-sign-hid-a-used-reference.md)
+- [ledgerside-9: one payment made eight references say "applied"](ledgerside-9-one-payment-answered-for-eight.md)
+- [payer-2: `receipt get` called a free reference rejected](payer-2-a-free-reference-was-called-rejected.md)
+- [payer-3: `submit` and `receipt get` noted no rejection in a Java outbox](payer-3-a-java-outbox-got-no-note.md)
+- [payer-4: commands that shared a folder threw its copy away, and paid again](payer-4-a-shared-folder-forgot-with-a-horizon.md)
+- [payer-5: in version 6, the new command locked the old one out](payer-5-the-new-command-locked-the-old-one-out.md)
+- [payer-8: Python's outbox paid an order, and called it a conflict](payer-8-a-list-is-not-a-tuple.md)
+- [payer-9: a provider's older entry hid the receipt of a paid exchange](payer-9-a-providers-entry-hid-the-receipt.md)
+- [remit-10: a settlement that was told `rejected` was paid after an accepted loss](remit-10-a-rejected-settlement-was-paid-after-a-loss.md)
 
 ## SDKs and the command
 
@@ -574,7 +658,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [reads-3: in an outage, a new client sent its whole pass to a former member](reads-3-a-whole-pass-in-an-outage.md)
 - [restore-6: after `accept-loss`, followers stalled or skipped credits](restore-6-followers-after-a-loss.md)
 - [restore-10 and known-38: a renewed receipt fails again](restore-10-renewal-does-not-last.md): known-38 **open**
-- [strain-4: a proof that was made at a handover never verified](strain-4-a-proof-at-a-handover.md)
+- [strain-4: a proof that was made at a handover never verified](strain-4-a-proof-at-a-handover.md): **open**
 - [tellers-14: a slow clock and an outage shortened a hold](tellers-14-a-slow-clock-shortens-a-hold.md)
 - [twice-3: Python and Java did not sync the name of the handovers' file](twice-3-handovers-that-a-power-cut-takes.md)
 - [twice-4: `verify --received` passed a proof that a loss had undone](twice-4-a-proof-that-a-loss-has-undone.md)
@@ -582,6 +666,28 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [wild-2: a validator's commands took files for their own by name](wild-2-files-taken-by-their-names.md)
 - [wild-3: a follower tried every other validator before its own again](wild-3-a-follower-did-not-come-back.md)
 - [wild-9: forked Python workers read each other's answers](wild-9-forked-workers-shared-sockets.md)
+- [admitted-17: in Python and Java, calls waited in turn behind a hung signer](admitted-17-a-hung-signer-in-python-and-java.md)
+- [admitted-17: calls waited in turn behind a hung signer, in Rust](admitted-17-calls-wait-in-turn-in-rust.md)
+- [admitted-18: `log` gave up at a rate limit](admitted-18-log-gives-up-at-a-rate-limit.md)
+- [assay-1: a member that was moving made a good pass "forbidden", in Python and Java](assay-1-a-former-urls-denial-in-python-and-java.md)
+- [assay-2: one page of 4 MB took a connector to 1.4 GiB](assay-2-one-page-takes-a-gigabyte.md)
+- [assay-3: junk on the stream of submissions kept a connector busy](assay-3-junk-on-the-stream.md)
+- [golive-6: a refused certificate was never named](golive-6-a-refused-certificate-is-never-named.md)
+- [ledgerside-5: errors show whole tokens (the connector's side, with those of outer-9 and admitted-14)](ledgerside-5-the-connectors-secrets.md)
+- [ledgerside-5: Python's errors showed a whole token](ledgerside-5-tokens-in-the-sdks-errors.md)
+- [ledgerside-8: one note stopped a whole Python payout](ledgerside-8-one-note-stopped-a-payout.md)
+- [lone-1: Java believed a lone validator that called a paid transfer faulty](lone-1-java-believed-a-false-fault.md)
+- [payer-6: with a slow signer, half of Python's `submit_many` expired unsent](payer-6-a-slow-signer-in-a-bulk.md)
+- [payer-10: Python's `submit_many` hung for ever in a worker thread](payer-10-a-worker-after-the-main-thread.md)
+- [turncoat-1: short pages stopped a connector's feed](turncoat-1-short-pages-stop-a-feed.md)
+- [turncoat-2: short pages hung Python's and Java's outboxes](turncoat-2-short-pages-in-python-and-java.md)
+- [turncoat-2: short pages hung the Rust outbox](turncoat-2-short-pages-in-rust.md)
+- [turncoat-4: junk kept honest validators out of a long read, in Rust](turncoat-4-junk-in-rust.md)
+- [turncoat-4: padded records kept honest validators out of a statement, in Python and Java](turncoat-4-padded-records-in-python-and-java.md)
+- [turncoat-5: slow look-ups set a statement's pace, in Python and Java](turncoat-5-slow-look-ups-in-python-and-java.md)
+- [turncoat-5: slow look-ups kept a payee's feed behind](turncoat-5-slow-look-ups-in-rust.md)
+- [turncoat-6: in Python and Java, each read waited for the same silent validators](turncoat-6-silent-validators-in-python-and-java.md)
+- [turncoat-6: with f silent, a wallet's first payment could fail at every try](turncoat-6-silent-validators-in-rust.md)
 
 ## `pay-file`
 
@@ -601,7 +707,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [payback-1: an open quote joined two cells of one row](payback-1-an-open-quote-within-a-row.md)
 - [payback-2: `pay-file` paid 250.00 for `Rest of US$1,250.00,950.00`](payback-2-a-sum-with-a-prefix.md)
 - [payers-3: `pay-file` paid 2,027.00 for `"950,00"`](payers-3-a-decimal-comma-after-a-split.md)
-- [paying-1, payers-4, payers-7: a date with a month of an unlisted language passed for a new reference](paying-1-a-month-in-another-language.md)
+- [paying-1, payers-4, payers-7: a date with a month of an unlisted language passed for a new reference](paying-1-a-month-in-another-language.md): **open**
 - [paying-2: a file that used up its daily limit took no turn](paying-2-a-file-without-a-turn.md)
 - [recheck-1: `pay-file` paid `2027-02` again as `Mon-01-Feb-2027`](recheck-1-a-month-as-a-number-and-a-word.md)
 - [recheck-2: `pay-file` paid a month of two words again](recheck-2-a-month-of-two-words.md)
@@ -609,6 +715,10 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [tellers-2: `pay-file` took a part of a reference for the amount](tellers-2-a-comma-before-the-amount.md)
 - [tellers-3: a horizon hid what `pay-file` had paid from the same folder](tellers-3-a-horizon-hides-pay-file.md)
 - [twice-3: `12,5 zł` and `1,250.00 usd for Q1` still paid 12.00 and 1.00](twice-3-an-amount-before-more-words.md)
+- [admitted-1: `pay-file` paid a respelled payroll again, on its own advice](admitted-1-a-respelled-file-is-paid-again.md)
+- [golive-9: a file of pesos was paid in dollars](golive-9-a-file-without-a-currency-pays-dollars.md)
+- [payer-1: last month's file passed this month's totals](payer-1-last-months-file-passes-the-totals.md)
+- [payer-7: `pay-file` paid every row, and exited with 1](payer-7-a-paid-file-exits-with-1.md)
 
 ## The connector
 
@@ -664,6 +774,34 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [wild-2: the connector's feed fell behind, and its status said 200](wild-2-a-slow-feed-counted-as-healthy.md)
 - [wild-4, -7, -8, -11, -12: the connector assumed too much of its way to PostgreSQL](wild-4-connections-were-taken-to-be-usable.md)
 - [wild-5, -6, -13: the connector lacked the validator's care as a process](wild-5-only-the-validator-had-a-service-s-care.md)
+- [admitted-2: a paid remittance gets 409 or 422, and does not hear that it is paid](admitted-2-a-paid-remittance-gets-409.md)
+- [admitted-6: a restored `--watch` file misses credits](admitted-6-a-restored-watch-file.md)
+- [admitted-8: a new wallet's first credits are never filed](admitted-8-a-new-wallets-first-credits.md)
+- [admitted-15: the database's password goes to any server](admitted-15-the-password-goes-to-any-server.md)
+- [courier-1: a customer is credited with both sides of an exchange, and with its bank's fee](courier-1-a-customer-gets-both-legs.md)
+- [courier-6: pruning stops a reader that has missed nothing](courier-6-pruning-overtakes-a-reader.md)
+- [courier-7: a quoted key with a backslash is another reference](courier-7-a-quoted-key.md)
+- [courier-8: a word in a memo makes a payment a refund](courier-8-a-memo-makes-a-refund.md)
+- [courier-9: `/v1/balances` shows a wallet that the feed does not watch](courier-9-the-group-wallets-credits.md)
+- [golive-3: a connector that is locked out of its wallet looks well](golive-3-a-locked-out-connector.md)
+- [golive-7: `--authority` does not cover webhooks or other firms](golive-7-the-authority-and-webhooks.md)
+- [ledgerside-2: one hold killed a connector](ledgerside-2-one-hold-kills-a-connector.md)
+- [outer-1: a stalled HTTP/2 connection was kept for ever](outer-1-a-stalled-http2-connection.md)
+- [outer-2: one order that the HSM refused stopped all after it](outer-2-one-refused-order-stops-the-rest.md)
+- [outer-3: an HTTP library changes the reference in its header](outer-3-a-header-changes-the-reference.md)
+- [outer-5: after a start, one wallet's signer stopped all wallets](outer-5-one-signer-stops-all-after-a-start.md): **open**
+- [outer-6: one `webhook-id` names two events](outer-6-one-webhook-id-names-two-events.md)
+- [outer-7: the connector never tried a name's second address](outer-7-a-names-second-address-in-the-connector.md)
+- [outer-7: Java never reached a name's third address](outer-7-a-names-third-address-in-java.md)
+- [remit-1: a batch of remittances swamped an outside signer](remit-1-a-batch-swamps-the-signer.md)
+- [remit-2: one validator decides how a feed reads (also courier-4, courier-5, and assay-1's lost notices)](remit-2-one-validator-stops-a-feed.md): **open**
+- [remit-3: a stranger's holds stall a webhook, and stop pruning](remit-3-a-strangers-holds.md): **open**
+- [remit-4: a payer makes a feed name a third firm as the sender](remit-4-a-payer-names-another-sender.md)
+- [remit-5: a hold that is filed late is never released](remit-5-a-hold-that-is-filed-late.md)
+- [remit-6: a low balance is never told](remit-6-a-low-balance-is-never-told.md)
+- [remit-7: with `--horizon`, a payment is refunded twice](remit-7-a-horizon-and-refunds.md)
+- [remit-8: the travel rule's details go to a web proxy](remit-8-details-go-to-a-web-proxy.md)
+- [remit-9: a dead member's pass hides the wallet's own](remit-9-a-dead-pass.md)
 
 ## The ISO 20022 gateway
 
@@ -718,6 +856,30 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [twins-1: the gateway rejected copies of debts that were paid](twins-1-rejections-of-paid-debts.md)
 - [twins-2: the twin of a payment of 5a038357 got ACSC](twins-2-an-old-payments-twin.md): **open**
 - [vetoes-4: the gateway read the debits for each invalid transaction](vetoes-4-a-reading-for-each-invalid-transaction.md)
+- [admitted-12: a damaged copy of a paid debt got `RJCT`](admitted-12-a-damaged-amount.md)
+- [admitted-13: a twin with the next day's date was paid again](admitted-13-a-redated-twin.md)
+- [admitted-14: the example's salt showed account numbers](admitted-14-the-examples-salt.md)
+- [admitted-21: one message got two `ACSC` for one payment](admitted-21-two-acsc-one-payment.md)
+- [courier-3: a return that had lost or gained its `RtrId` was paid again](courier-3-a-return-that-lost-its-id.md)
+- [ledgerside-6: another firm's error spoilt the pacs.002](ledgerside-6-a-firms-error-spoils-the-report.md)
+- [listed-4: a copy without its UETR and with a damaged amount got `RJCT`](listed-4-a-damaged-amount.md)
+- [listed-5: a folder's undone rejection answered for an alias](listed-5-the-folder-outranks-the-book.md)
+- [listed-22: the gateway took any price if the message had no rate](listed-22-any-price.md): **open**
+- [listed-28: a later date freed the copy of a payment from before the book](listed-28-a-redated-copy-of-an-old-payment.md): **open**
+- [outer-4: the gateway dropped lines of its settings, and paid again](outer-4-dropped-lines-of-settings.md)
+- [suspect-1: a paid transaction without a UETR got `AM05` for the next day's date](suspect-1-the-next-days-date.md)
+- [suspect-2: a damaged copy that had gained a UETR got `RJCT`](suspect-2-a-damaged-copy-with-a-new-uetr.md)
+- [swift-1: an inverted price met `XchgRate`](swift-1-an-inverted-price.md)
+- [swift-2: half an answer hung the gateway](swift-2-half-an-answer.md)
+- [swift-3: a date's offset paid a copy again](swift-3-a-dates-offset.md)
+- [swift-4: a listed group wallet stopped the corridor](swift-4-a-listed-group-wallet.md)
+- [swift-5: a moved wallet got a paid debt rejected](swift-5-a-moved-wallet.md)
+- [swift-6: capitals give a payment two caps (the connector's side)](swift-6-capitals-give-two-caps-connector.md)
+- [swift-6: the gateway's cap missed a connector's refund](swift-6-the-gateway-missed-a-refund.md)
+- [swift-7: an undone rejection hid a paid twin](swift-7-an-undone-rejection-hides-a-twin.md)
+- [swift-8: a late payment by a gateway of 0ee91255 had no twin](swift-8-an-old-gateways-late-payment.md)
+- [swift-9: a loss and a respelling undid `AM05`](swift-9-a-loss-undoes-am05.md): **open**
+- [swift-10: an outage was waited out for each transaction](swift-10-an-outage-for-each-transaction.md)
 
 ## Limits that stood in for a fix
 
@@ -774,4 +936,5 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-20: the simulator took a slow reading for a stuck one](known-20-slow-readings-passed-for-stuck.md)
 - [known-43: the simulator counted a wait in the SDK as "busy"](known-43-a-wait-counted-as-busy.md)
 - [known-46: the only checker of holds, policies and coding was not in the repository](known-46-the-second-checker.md)
-- [strain-4: the lab's check called a handover from outside a fork](strain-4-the-labs-check-misses-a-handover.md)
+- [strain-4: the lab's check called a handover from outside a fork](strain-4-the-labs-check-misses-a-handover.md): **open**
+- [lots-1: two simulated tests failed with the lots of version 8](lots-1-two-simulated-tests-and-a-new-version.md)
