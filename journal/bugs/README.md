@@ -449,8 +449,8 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [guards-1: a validator exited when it could open no file](guards-1-out-of-open-files.md)
 - [guards-2: strangers that were new each time kept out a light client with a token](guards-2-new-strangers-kept-out-a-token.md)
 - [known-19: one client's look-ups collapsed on starved cores](known-19-look-ups-on-starved-cores.md)
-- [known-26, in part: a look-up in the console silenced `/ready`](known-26-a-look-up-silences-ready.md): **open**
-- [known-31, second half: the admin port had no login](known-31-the-admin-port-had-no-login.md): **open**
+- [known-26, in part: a look-up in the console silenced `/ready`](known-26-a-look-up-silences-ready.md)
+- [known-31, second half: the admin port had no login](known-31-the-admin-port-had-no-login.md)
 - [known-31: a former member replayed the passes that it saw](known-31-passes-and-the-admin-port.md): **open**
 - [known-36: memory that the bound left out](known-36-memory-beyond-the-bound.md): **open**
 - [load-1: uploads that were cut off counted as open calls for ever](load-1-cut-uploads-stay-open.md)
@@ -936,5 +936,5 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-20: the simulator took a slow reading for a stuck one](known-20-slow-readings-passed-for-stuck.md)
 - [known-43: the simulator counted a wait in the SDK as "busy"](known-43-a-wait-counted-as-busy.md)
 - [known-46: the only checker of holds, policies and coding was not in the repository](known-46-the-second-checker.md)
-- [strain-4: the lab's check called a handover from outside a fork](strain-4-the-labs-check-misses-a-handover.md): **open**
+- [strain-4: the lab's check called a handover from outside a fork](strain-4-the-labs-check-misses-a-handover.md)
 - [lots-1: two simulated tests failed with the lots of version 8](lots-1-two-simulated-tests-and-a-new-version.md)
