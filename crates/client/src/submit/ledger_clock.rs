@@ -113,7 +113,12 @@ impl Client {
         if !self.network().committee().configuration().rules().dated_holds {
             return now;
         }
-        own.max(now - *self.network().clock.signed_lead.lock())
+        let date = now - *self.network().clock.signed_lead.lock();
+        if date <= own + HARMLESS_LEAD {
+            return own.max(date);
+        }
+        // Our clock is slow, or the validators' were ahead and may have been set right since.
+        Box::pin(self.latest_block()).await.map_or(own, |block| own.max(block.date()))
     }
 
     /// Whether the hold's expiry has passed, by a block that f+1 validators sign.

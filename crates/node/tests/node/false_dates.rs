@@ -151,3 +151,21 @@ fn e25_a_hold_is_counted_from_the_date_while_the_ledger_is_ahead() {
         ask(&testnet, async |it| Ok((it.confirmed_now().await?, it.now_for_holds().await)));
     assert!(ledgers > now() + HOUR / 2 && date < now() + 2 * SECOND);
 }
+
+#[test]
+fn e25_a_hold_is_not_counted_from_a_false_date_that_has_been_set_right() {
+    let (mut testnet, server) = (Testnet::write(1), TimeServer::default());
+    server.set_ahead(HOUR);
+    testnet.start(0, server.hooks());
+    wait_for_service(&testnet, 0, HOUR);
+    testnet.with_client(async |client| {
+        assert!(client.confirmed_now().await.unwrap() > now() + HOUR / 2);
+        server.set_ahead(Duration::ZERO);
+        let date = async || client.confirmed_balance(payer().id(), Currency::USD).await;
+        let give_up_at = now() + 60 * SECOND;
+        while !date().await.is_ok_and(|it| it.statement.date() < now() + SECOND) {
+            assert!(now() < give_up_at, "the date stays false");
+        }
+        assert!(client.now_for_holds().await < now() + 2 * SECOND);
+    });
+}
