@@ -8,7 +8,7 @@
 
 **Fix.** A key is paid only by a payment, settlement or seizure that bears it and is the caller's (O2). An outsider's is a conflict. A hold or a release is `held`: `cancel` says neither "paid" nor "never", since a hold may yet be settled. [The design](../one-place-says-final.md) has the options.
 
-A group wallet's book is meant to hold other wallets' payments, so there the rule cannot tell an outsider from a member. A connector's only wallet is therefore no group wallet for a look-up. With `--group-key` the fault remains for that wallet's own keys, and is a known issue.
+A group wallet's book is meant to hold other wallets' payments, so there the rule cannot tell an outsider from a member. A connector's only wallet is therefore no group wallet for a look-up. With `--group-key` the connector [checks who has claimed](ledgerside-3-the-connectors-look-ups.md).
 
 **Test.** The cases that cover it in the table of `sdk/once.json`, the scenario "a hold is no payment", and `a_claim_by_another_reference_or_by_an_outsiders_payment_is_a_conflict`.
 

@@ -10,8 +10,17 @@
 
 **A wrong guess.** That alone left the first two ways open. A connector with one wallet made that its group wallet, and any payment in a group wallet's book counts as the bank's. Now that holds only if a group wallet is named.
 
-**Still open.** With `--group-key`, one key of that wallet's policy can do the same. Its order looks just like that of another copy with another wallet. To count only this copy's wallets would call a removed wallet's payments conflicts. `one_key_of_a_group_wallets_policy_makes_no_reference_look_paid` is marked for it.
+**With `--group-key`.** One key of that wallet's policy could still do the same, since its order looks just like that of another copy with another wallet.
 
-**Test.** `one_key_of_a_policy_makes_no_reference_look_paid`, `a_fee_that_the_feed_has_filed_turns_no_cancellation_into_a_payment`, `a_hold_is_not_called_a_payment`, `a_payment_whose_cancellation_came_too_late_is_paid_again_after_a_loss`, and the scenarios of sdk/once.json.
+| option | |
+|---|---|
+| Count only this copy's wallets, and call the rest conflicts | A removed wallet's payment would get a final "no", and be paid again. |
+| Count only claims by the key of `--group-key` | That is still one key of the policy. |
+| Say "not known" of every wallet that this copy lacks | True, but copies with different wallets would lose answers that they give today. |
+| Say that only if the claim lacks the group wallet's full authority | Chosen. A group wallet with one key answers as before. |
 
-**Cost.** A look-up of a paid key confirms the book's head, and reads its record. See [the timings](../connector-look-ups.md).
+The authority is today's, so a key that was dropped for its dishonesty vouches for nothing. A payment that a note has carried over has no such signature, and counts only if one key is enough. The answer is `refused`, which is neither final nor an invitation to repeat for ever. Whoever holds a group wallet's only key can still vouch for any payment: that is what the wallet is for.
+
+**Test.** `one_key_of_a_group_wallets_policy_makes_no_reference_look_paid`, `one_key_of_a_policy_makes_no_reference_look_paid`, `a_fee_that_the_feed_has_filed_turns_no_cancellation_into_a_payment`, `a_hold_is_not_called_a_payment`, `a_payment_whose_cancellation_came_too_late_is_paid_again_after_a_loss`, and the scenarios of sdk/once.json.
+
+**Cost.** A look-up of a paid key confirms the book's head, and reads its record. See [the timings](../connector-look-ups.md). One of a wallet that the copy lacks also reads the group wallet's settings, once for a whole call. If that wallet needs several keys, or its key has been replaced, such a look-up no longer says `applied`.

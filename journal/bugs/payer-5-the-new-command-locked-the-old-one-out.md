@@ -8,6 +8,8 @@
 
 **Fix.** The one place that opens such a database checks the version first. That covers `send`, `cancel`, `payment draft` and `pay-file`.
 
-**Test.** `below_version_7_the_command_leaves_an_earlier_database_as_it_is`.
+`connect` had the same fault, and dropped the tables from which an old copy pays. Its migration now refuses that step on a network without books, inside the transaction that would make it. It does so without `--key` too, since a copy that only follows the log may share its database with one that pays. A new database, and one of a2ceeff6, open as before.
 
-**Cost.** None. From version 7 the database is still migrated, and the old program can no longer pay there anyway once the book is open.
+**Test.** `below_version_7_the_command_leaves_an_earlier_database_as_it_is`, and `below_version_7_a_connector_leaves_an_earlier_database_as_it_is`.
+
+**Cost.** A connector with an old database can be replaced only after the version has been raised, as the upgrade steps say. From version 7 the database is still migrated, and the old program can no longer pay there anyway once the book is open.

@@ -71,6 +71,9 @@ pub enum StoreError {
     /// It is new, and was given no position to begin at.
     #[error("a new database needs a position in the log")]
     NoBeginning,
+    /// A release without books has written it, and may have to go on paying from it.
+    #[error("the database of an earlier release was left as it is")]
+    TooEarly,
     /// Its URL, or a variable, asks for something that would not be done.
     #[error("cannot use the database's URL: {0}")]
     Url(String),
@@ -100,6 +103,17 @@ pub enum StoreError {
         it, and start once with --trust-wal", .0.display()
     )]
     UnstampedLog(PathBuf),
+}
+
+/// What is known of the network when a database is opened.
+#[derive(Clone, Copy)]
+pub struct Opening {
+    /// The database must be of this one.
+    pub network: NetworkId,
+    /// Where the feed of a new one begins.
+    pub first: Option<Position>,
+    /// Whether this release can pay there. Until then it locks out no release that can.
+    pub has_books: bool,
 }
 
 /// A connector's database. Clones share its connections.
@@ -134,21 +148,22 @@ impl Store {
     /// How many connections it has at most, by default.
     pub const CONNECTIONS: NonZeroU32 = NonZeroU32::new(10).expect("it is not zero");
 
-    /// Opens the database at a `sqlite:` or `postgres:` URL. The feed of a new one begins at `first`.
+    /// Opens the database at a `sqlite:` or `postgres:` URL, for a network with books. The feed of a new one
+    /// begins at `first`.
     pub async fn open(
         url: &str,
         network: NetworkId,
         first: impl Into<Option<Position>>,
     ) -> Result<Self, StoreError> {
-        Self::open_with(url, Self::CONNECTIONS, network, first).await
+        let opening = Opening { network, first: first.into(), has_books: true };
+        Self::open_with(url, Self::CONNECTIONS, opening).await
     }
 
     /// The same, with at most so many connections. It waits for a PostgreSQL that cannot be used just now.
     pub async fn open_with(
         url: &str,
         connections: NonZeroU32,
-        network: NetworkId,
-        first: impl Into<Option<Position>>,
+        opening: Opening,
     ) -> Result<Self, StoreError> {
         sqlx::any::install_default_drivers();
         let is_sqlite = url.starts_with("sqlite:");
@@ -160,7 +175,7 @@ impl Store {
         } else {
             database_url::check_postgres(url)
         }?;
-        let (size, first) = (connections.get(), first.into());
+        let size = connections.get();
         if is_sqlite {
             let readers = Pool::sqlite_readers(url, size).await?;
             let writers = Pool::sqlite_writer(url).await?;
@@ -168,18 +183,18 @@ impl Store {
             ownership::check(&mut **writers.lend().await?).await?;
             raw_sql(include_str!("sqlite.sql")).execute(&writers).await?;
             let store = Self { readers, writers, is_sqlite, place };
-            store.migrate(network, first).await?;
+            store.migrate(opening).await?;
             // The next change then begins the log anew, with a stamp. A full disk must still be read.
             _ = raw_sql("PRAGMA wal_checkpoint").execute(&store.writers).await;
             return Ok(store);
         }
         loop {
-            let opening = async {
+            let attempt = async {
                 let pool = Pool::postgres(url, size).await?;
                 let store = Self { readers: pool.clone(), writers: pool, is_sqlite, place };
-                store.migrate(network, first).await.map(|()| store)
+                store.migrate(opening).await.map(|()| store)
             };
-            match opening.await {
+            match attempt.await {
                 // The driver passes on only the TLS library's text.
                 Err(StoreError::Database(error))
                     if error.to_string().contains("peer certificate") =>

@@ -24,6 +24,7 @@ use crate::lockouts::Lockouts;
 use crate::memory::Memory;
 use crate::other_books::OtherBooks;
 use crate::payment::CANCELLED;
+use crate::vouching::GroupAuthority;
 use crate::{Group, Payment, Status, Store};
 
 /// The most orders under way. At 0.8 s for a receipt, that allows 80,000 a second.
@@ -99,6 +100,7 @@ pub struct Payer {
     pub(crate) group: Option<(WalletId, Arc<Keys>)>,
     /// Whether that was named, so that other wallets' payments in its book are the bank's own too.
     is_group_named: bool,
+    pub(crate) authority: GroupAuthority,
     /// The books of the group's other wallets.
     others: OtherBooks,
     pub(crate) lockouts: Lockouts,
@@ -187,6 +189,7 @@ impl Payer {
             wallets,
             group,
             is_group_named,
+            authority: GroupAuthority::default(),
             others,
             lockouts: Lockouts::default(),
             memory: store.map(Memory::new),
@@ -230,8 +233,10 @@ impl Payer {
                 {
                     self.lockouts.note_accepted(sent);
                 }
-                let is_cancelling = is_cancellation(&order.action, &order.memo);
-                Ok(if is_cancelling { Payment::found(&answer) } else { Payment::told(&answer) })
+                match is_cancellation(&order.action, &order.memo) {
+                    true => self.found(&answer, Instant::now()).await,
+                    false => Ok(Payment::told(&answer)),
+                }
             }
             OutboxAnswer::Doubt(_) => {
                 let first = Box::pin(self.find(wallet, order.reference, Instant::now())).await?;
@@ -268,7 +273,7 @@ impl Payer {
     }
 
     /// A lone wallet's book is no group's, since any one key of its policy can enter an outsider's payment there.
-    fn named_group(&self) -> Option<&(WalletId, Arc<Keys>)> {
+    pub(crate) fn named_group(&self) -> Option<&(WalletId, Arc<Keys>)> {
         self.group.as_ref().filter(|_| self.is_group_named)
     }
 
@@ -589,7 +594,7 @@ impl Payer {
             match self.used(wallet, reference, None, moment).await? {
                 Some(OutboxAnswer::Final(answer)) => {
                     self.keep(wallet, reference, &answer).await?;
-                    return Ok(Some(Payment::found(&answer)));
+                    return self.found(&answer, moment).await.map(Some);
                 }
                 _ if epoch.is_none_or(|it| it == self.epoch()) => return Ok(None),
                 _ => {}

@@ -17,6 +17,7 @@ pub(crate) const CANCELLED: &[u8] = b"cancelled";
 /// `conflict` means that the reference belongs to an order with other contents, to a note, or to a rejected
 /// order whose receipt an accepted loss has undone. Only a look-up or a cancellation says `cancelled`.
 /// Only a look-up says `held`: the key has placed or released a hold, which has paid nobody.
+/// If a look-up says `refused`, it is not known whether the payment of its `id` is the bank's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "they are explained together")]
@@ -122,6 +123,16 @@ impl Payment {
         );
         let refused = Self::without_receipt(Status::Refused, first.id, reason);
         Self { has_paid: first.has_paid, first: Some(first.status), ..refused }
+    }
+
+    /// What is told of a payment that may be an outsider's. It is neither a "yes" nor a "no".
+    pub(crate) fn unvouched(id: TransferId) -> Self {
+        let reason = format!(
+            "it is not known whether the bank has paid this key. The payment {id} has used it up, but is \
+            from no wallet of --key, and fewer of the group wallet's present keys have claimed it than \
+            that needs to pay. Ask a connector that has its wallet, or check its receipt"
+        );
+        Self::without_receipt(Status::Refused, Some(id), reason)
     }
 
     /// How a call has ended that has left its key free.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -11,9 +12,9 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use futures_util::future::OptionFuture;
 use serde_json::json;
-use tidewater_client::Client;
+use tidewater_client::{Client, Outbox};
 use tidewater_connector::{
-    Connector, Exchange, Group, Http, LowBalances, Payer, PayerOptions, Store, StoreError,
+    Connector, Exchange, Group, Http, LowBalances, Opening, Payer, PayerOptions, Store, StoreError,
     Threshold, Watchlist, Webhook, WebhookError,
 };
 use tidewater_protocol::{HoldTerms, Position, PublicKey, WalletId};
@@ -164,15 +165,35 @@ impl Connect {
         if !self.trust_wal {
             Store::check_log(&self.database)?;
         }
-        let (network, beginning) =
-            (client.network().committee().network(), first.as_ref().ok().copied());
-        match (
-            Store::open_with(&self.database, self.database_connections, network, beginning).await,
-            first,
-        ) {
-            (Err(StoreError::NoBeginning), Err(cause)) => Err(cause),
-            (store, _) => Ok(store?),
+        let books = Outbox::new(client.clone(), self.outbox(client)).check_version().await;
+        let opening = Opening {
+            network: client.network().committee().network(),
+            first: first.as_ref().ok().copied(),
+            has_books: books.is_ok(),
+        };
+        let store = Store::open_with(&self.database, self.database_connections, opening).await;
+        match (store, first, books) {
+            (Err(StoreError::NoBeginning), Err(cause), _) => Err(cause),
+            (Err(error @ StoreError::TooEarly), _, Err(cause)) => Err(cause).context(error),
+            (store, ..) => Ok(store?),
         }
+    }
+
+    fn outbox(&self, client: &Client) -> PathBuf {
+        self.outbox.clone().unwrap_or_else(|| handovers_of(client).with_file_name(OUTBOX))
+    }
+
+    async fn open_watchlist(
+        &self,
+        store: &Store,
+        client: &Client,
+    ) -> anyhow::Result<Arc<Watchlist>> {
+        let (handovers, unwatched) = (handovers_of(client), self.unwatch.clone());
+        Watchlist::open(store.clone(), handovers, Position(self.from), unwatched)
+            .await
+            .with_context(|| {
+                format!("cannot keep the watched wallets beside {}", handovers.display())
+            })
     }
 
     async fn serve(self, output: Output) -> anyhow::Result<Ending> {
@@ -196,14 +217,7 @@ impl Connect {
             .map(|it| Exchange::new(http, network, it, bank, self.details_secret.as_deref()));
         let exchange = exchange.transpose().map_err(anyhow::Error::msg)?;
         let store = self.open_store(&client).await?;
-        let Self { api_token: token, listen, release_expired_holds: releases_holds, keep, .. } =
-            self;
-        let handovers = client.network().handovers_file().expect("the command keeps them");
-        let watchlist =
-            Watchlist::open(store.clone(), handovers, Position(self.from), self.unwatch).await;
-        let watchlist = watchlist.with_context(|| {
-            format!("cannot keep the watched wallets beside {}", handovers.display())
-        })?;
+        let watchlist = self.open_watchlist(&store, &client).await?;
         if let Some(position) = self.rewind_to {
             return rewind(&watchlist, &client, Position(position), output).await;
         }
@@ -215,7 +229,7 @@ impl Connect {
         // Only the books show the keys that an earlier release has paid.
         let is_upgraded = store.has_earlier_answers().await?;
         let options = PayerOptions {
-            folder: self.outbox.unwrap_or_else(|| handovers.with_file_name(OUTBOX)),
+            folder: self.outbox(&client),
             horizon: self.horizon.filter(|_| !is_upgraded),
             group,
             group_key: group_key.map(|it| it.key),
@@ -229,8 +243,8 @@ impl Connect {
             .transpose()
             .map_err(|why| anyhow!("--low-balance: {why}"))?;
         watchlist.always_watch(own.into_iter().chain(listed.concat()).collect(), &payer).await?;
-        let port = listen_and_say_so(listen, output)?;
-        Err(Connector {
+        let Self { api_token: token, release_expired_holds: releases_holds, keep, .. } = self;
+        let connector = Connector {
             payer,
             store,
             watchlist,
@@ -239,11 +253,13 @@ impl Connect {
             low_balances,
             releases_holds,
             keep,
-        }
-        .run(port)
-        .await
-        .into())
+        };
+        Err(connector.run(listen_and_say_so(self.listen, output)?).await.into())
     }
+}
+
+fn handovers_of(client: &Client) -> &Path {
+    client.network().handovers_file().expect("the command keeps them")
 }
 
 fn listen_and_say_so(address: SocketAddr, output: Output) -> anyhow::Result<TcpListener> {

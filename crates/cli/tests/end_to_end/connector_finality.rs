@@ -6,10 +6,10 @@ use tidewater_protocol::{Action, BookClaim, Currency, Leg, Order, Reference, Sig
 
 use crate::connector::{Connector, amounts_of};
 use crate::connector_keys::payment;
-use crate::feed::{network_that_can_accept_a_loss, pay, rewind, shell};
+use crate::feed::{network_that_can_accept_a_loss, pay, refusal, rewind, shell};
 use crate::harness::{ALICE, BOB, Folder, eventually};
 use crate::refund_caps::Refunder;
-use crate::upgrade::{take_turn, unpack};
+use crate::upgrade::{start_all, take_turn, unpack};
 
 const CAROL: &str = "localnet/wallets/carol.key";
 
@@ -37,8 +37,9 @@ fn a_fee_that_the_feed_has_filed_turns_no_cancellation_into_a_payment() {
     assert_eq!(bank.connector.order("payments/cancel", "K", json!({})).1, cancelled);
 }
 
-/// What a look-up says of a key that one of a policy's two keys has claimed for an outsider's payment.
-fn after_one_keys_claim(options: &str) -> Value {
+/// The status in a look-up and a cancellation's code, for a key that so many of a policy's two keys have claimed
+/// for another wallet's payment.
+fn after_a_claim_by(claimers: &[&str], options: &str) -> (Value, u16) {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     let [firm, outsider] = [ALICE, BOB].map(|it| folder.wallet(it).id());
@@ -47,37 +48,83 @@ fn after_one_keys_claim(options: &str) -> Value {
     }
     let keys = "--keys maker.key checker.key --threshold 2";
     folder.run(&format!("--json wallet policy --key {ALICE} {keys}")).json(0);
-    let (maker, key) = (folder.wallet("maker.key"), Reference::from_text("K").unwrap());
+    let claimers = Vec::from_iter(claimers.iter().map(|it| folder.wallet(it)));
+    let key = Reference::from_text("K").unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = folder.client();
         let book = Outbox::new(client.clone(), folder.path("reader")).book(firm);
         book.catch_up().await.unwrap();
         let Ok(Search::Free(head)) = book.search(key).await else { panic!("it is used") };
-        let signers =
-            [Signatory::first_key_of(outsider), Signatory { wallet: firm, key: maker.id() }];
+        let mut signers = vec![Signatory::first_key_of(outsider)];
+        signers.extend(claimers.iter().map(|it| Signatory { wallet: firm, key: it.id() }));
         let (to, currency) = (folder.wallet(CAROL).id(), Currency::USD);
         let legs = vec![Leg { from: outsider, to, currency, amount: 1 }];
-        let order = client.order_for(signers.into(), Action::Pay { legs }).await;
+        let order = client.order_for(signers, Action::Pay { legs }).await;
         let order =
             Order { reference: key, claims: vec![BookClaim { signer: 1, head, key }], ..order };
         let signed = folder.wallet(BOB).cosign(&order.unsigned().unwrap()).unwrap();
-        client.submit(maker.cosign(&signed).unwrap()).await.unwrap();
+        let signed = claimers.iter().fold(signed, |sent, it| it.cosign(&sent).unwrap());
+        client.submit(signed).await.unwrap();
     });
     let options = format!("--key maker.key --key checker.key {options}");
-    look_up(&Connector::start(&folder, &options), "K")["status"].take()
+    let connector = Connector::start(&folder, &options);
+    (
+        look_up(&connector, "K")["status"].take(),
+        connector.order("payments/cancel", "K", json!({})).0,
+    )
 }
 
 #[test]
 fn one_key_of_a_policy_makes_no_reference_look_paid() {
-    assert_eq!(after_one_keys_claim(""), "conflict");
+    assert_eq!(after_a_claim_by(&["maker.key"], ""), (json!("conflict"), 409));
 }
 
 #[test]
 fn one_key_of_a_group_wallets_policy_makes_no_reference_look_paid() {
-    let status = after_one_keys_claim("--group-key checker.key");
-    tidewater_testkit::expect_failure("ledgerside-3", "it looks paid", || {
-        assert_ne!(status, "applied", "it looks paid");
-    });
+    for group in ["--group-key checker.key", "--group-key maker.key"] {
+        assert_eq!(after_a_claim_by(&["maker.key"], group), (json!("refused"), 422));
+    }
+}
+
+#[test]
+fn a_group_wallets_whole_policy_vouches_for_another_wallets_payment() {
+    let answers = after_a_claim_by(&["maker.key", "checker.key"], "--group-key maker.key");
+    assert_eq!(answers, (json!("applied"), 200));
+}
+
+#[test]
+fn a_group_wallet_with_a_policy_hides_no_payment_of_a_copys_own_wallet() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    for name in ["maker.key", "checker.key"] {
+        folder
+            .run(&format!("--json wallet new {name} --for {}", folder.wallet(ALICE).id()))
+            .json(0);
+    }
+    let keys = "--keys maker.key checker.key --threshold 2";
+    folder.run(&format!("--json wallet policy --key {ALICE} {keys}")).json(0);
+    let connector = Connector::start(&folder, &format!("--key {BOB} --group-key maker.key"));
+    let paid = connector.order("payments", "K", payment(&folder, BOB)).1;
+    assert_eq!((&paid["status"], &look_up(&connector, "K")), (&json!("applied"), &paid));
+}
+
+#[test]
+fn below_version_7_a_connector_leaves_an_earlier_database_as_it_is() {
+    let (_turn, folder) = (take_turn(6700), unpack("b1e7e849-connector"));
+    let _nodes = start_all(&folder, 6700);
+    let tables = || {
+        let mut python = std::process::Command::new("python3");
+        let dump = "import sqlite3; print(*sqlite3.connect('connector.db').iterdump())";
+        let output = python.args(["-c", dump]).current_dir(folder.path("")).output().unwrap();
+        assert!(output.status.success());
+        output.stdout
+    };
+    let before = tables();
+    let errors = refusal(&folder, &format!("--trust-wal --key {ALICE}"), &[]);
+    assert!(errors.contains("needs protocol version 7"), "{errors}");
+    assert!(tables() == before);
+    // A feed with a new database needs no books.
+    Connector::named(&folder, "new", "").wait_for_status(200);
 }
 
 #[test]

@@ -3,10 +3,10 @@
 pub(crate) mod ownership;
 
 use sqlx::{Row, query, raw_sql};
-use tidewater_protocol::{Digest, NetworkId, Position};
+use tidewater_protocol::{Digest, NetworkId};
 
 use crate::database::InTime;
-use crate::{Store, StoreError, stamps};
+use crate::{Opening, Store, StoreError, stamps};
 
 /// Each runs once, and `feed.steps` has the number of the last that has. Only add to this list.
 const STEPS: [(i64, &str); 4] = [
@@ -15,13 +15,14 @@ const STEPS: [(i64, &str); 4] = [
     (15, include_str!("15.sql")),
     (16, include_str!("16.sql")),
 ];
+/// After this step, a release that pays without books can no longer use the database.
+const BOOKS_STEP: i64 = 15;
 
 impl Store {
     /// All or nothing. A database that has no name is named after its place.
     pub(crate) async fn migrate(
         &self,
-        network: NetworkId,
-        first: Option<Position>,
+        Opening { network, first, has_books }: Opening,
     ) -> Result<(), StoreError> {
         // Two copies may start at once. Whoever waits for a table's lock holds up all who come later.
         let begin = match self.is_sqlite {
@@ -50,6 +51,9 @@ impl Store {
         };
         if due.is_empty() {
             return Ok(change.commit().in_time().await?);
+        }
+        if !has_books && found.is_some() && due.iter().any(|it| it.0 == BOOKS_STEP) {
+            return Err(StoreError::TooEarly);
         }
         let parent = match self.is_sqlite {
             true => Some(stamps::name(&mut change).await?),
@@ -86,6 +90,6 @@ impl Store {
         if !self.is_sqlite {
             indexes.execute(&self.readers).in_time().await?;
         }
-        self.migrate(network, None).await
+        self.migrate(Opening { network, first: None, has_books: true }).await
     }
 }
