@@ -84,6 +84,18 @@ def test_a_short_copy_is_read_again_as_far_back_and_a_cancellation_reads_all(loc
     for_both(localnet, case)
 
 
+def test_a_cancellation_reads_all_although_the_short_copy_has_its_key(localnet):
+    def case(payer):
+        pay_long_ago(payer, "OLD")
+        client = localnet.client()
+        spare = client.balance(payer.wallet.address, "USD").amount - 400
+        client.submit(client.order(payer.wallet, payer.to, "USD", spare).signed_by(payer.wallet))
+        assert payer.pay("OLD", horizon_s=0) == "rejected"
+        assert payer.pay("OLD", horizon_s=0, cancel=1) == "applied"
+
+    for_both(localnet, case)
+
+
 def test_a_folder_of_an_earlier_release_has_no_horizon(localnet):
     def case(payer):
         pay_long_ago(payer, "OLD")
@@ -183,6 +195,8 @@ def test_each_key_is_fenced_against_the_first_release(first_network):
             "applied",
             1,
         )
+        assert payer.pay("LATER", outbox=f"{payer.sdk}-rival") == payer.pay("LATER") == "applied"
+        assert reference("LATER") in fences_of(payer)
 
     for_both(first_network, case)
 

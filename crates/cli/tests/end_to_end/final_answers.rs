@@ -276,6 +276,10 @@ fn a_key_that_another_folder_pays_later_has_a_fence_too() {
     expect_failure("final-3", "has no fence", || {
         assert!(latest_attempt(&folder, "own", "LATER").is_some(), "it has no fence");
     });
+    // It gets one once this folder has answered for it.
+    let repeat = format!("--from {ALICE} --to {BOB} --amount 2 --reference LATER --outbox own");
+    folder.run(&format!("--json send {repeat}")).json(0);
+    assert_eq!(latest_attempt(&folder, "own", "LATER").as_deref(), Some("fence\n"));
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Receipt, Transfer, TransferId, Verified};
+use tidewater_protocol::{Receipt, Reference, Transfer, TransferId, Verified};
 
 use super::choice::{Choice, Meaning, Question, Use, choose};
 use super::used::Used;
@@ -108,6 +108,13 @@ impl Unkept {
     /// Whether an order's newer entries could not change it, so that it may come from an older copy.
     pub fn is_applied(&self) -> bool {
         self.choice.meaning == Some(Meaning::Applied)
+    }
+
+    /// The first release must not pay from this folder what it has called used (O9).
+    pub async fn fence(&self, key: Reference) {
+        for fences in self.candidates.iter().filter_map(|it| it.wallet.fences.as_ref()) {
+            fences.add_if_lacking(key).await;
+        }
     }
 
     /// Syncs what must outlast a loss (O3) or the next reading of a short copy (O7).

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Action, Currency, Order, Outcome, Reference, Timestamp, Transfer, WalletId,
+    Action, Currency, Leg, Order, Outcome, Reference, Timestamp, Transfer, WalletId,
 };
 
 use super::Outbox;
@@ -175,10 +175,21 @@ impl Use<'_> {
         self.is_applied() && !self.is_note() && self.is_callers(question)
     }
 
-    /// What a payment's last leg gives, and to whom.
+    /// What a payment's main leg gives, and to whom. A fee may stand anywhere, and anybody may bear it.
     fn credit(&self) -> Option<(WalletId, Currency, u64)> {
         let Ok(Action::Pay { legs }) = self.settled?.0.action() else { return None };
-        legs.last().map(|it| (it.to, it.currency, it.amount))
+        let weight = |leg: &&Leg| {
+            let (same, others): (Vec<&Leg>, Vec<&Leg>) =
+                legs.iter().partition(|it| it.currency == leg.currency);
+            let ends_exchange = others.iter().any(|it| it.to == leg.from)
+                && others.iter().all(|it| it.from != leg.to);
+            let gain = |it: &&Leg| {
+                i128::from(it.amount)
+                    * (i128::from(it.to == leg.to) - i128::from(it.from == leg.to))
+            };
+            (ends_exchange, same.iter().map(gain).sum::<i128>(), leg.amount)
+        };
+        legs.iter().max_by_key(weight).map(|it| (it.to, it.currency, it.amount))
     }
 
     fn claims(&self) -> bool {

@@ -42,6 +42,17 @@ impl Fences {
         }
     }
 
+    /// For a key that is used up, perhaps from another folder. Mostly it has one.
+    pub async fn add_if_lacking(&self, key: Reference) {
+        if !(1..)
+            .map(|it| self.files.path(key, it))
+            .take_while(|it| it.exists())
+            .any(|it| is_fence(&it))
+        {
+            self.add(key).await;
+        }
+    }
+
     /// Gives one to each key of a book's copy, the first time.
     pub async fn add_older(&self, snapshot: Arc<Snapshot>) {
         let (files, mark) = (self.files.clone(), self.mark.clone());

@@ -53,6 +53,9 @@ impl Outbox {
                 Ok((candidates, heads)) => match self.choose(&query.question, candidates) {
                     None => return Ok(Found::Free(heads)),
                     Some(answer) if query.is_strict || (answer.is_applied() && !is_note) => {
+                        if query.heeds_folder {
+                            Box::pin(answer.fence(query.question.key)).await;
+                        }
                         return Ok(Found::Used(Box::pin(answer.keep(&query.question)).await?));
                     }
                     Some(_) => {}

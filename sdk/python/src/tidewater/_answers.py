@@ -7,7 +7,7 @@ from enum import Enum, auto
 from typing import NamedTuple
 
 from ._deadline_claims import has_claim
-from .actions import Hold, Note, Pay, Release, Seize, Settle
+from .actions import Hold, Leg, Note, Pay, Release, Seize, Settle
 from .proofs import Record
 from .transfer import Order, debited_by
 
@@ -94,10 +94,21 @@ def is_cancellation(order: Order) -> bool:
 
 
 def _credit_of(record: Record) -> tuple[str, str, int] | None:
-    """What a payment's last leg gives to whom."""
+    """What a payment's main leg gives to whom. A fee may stand anywhere, and anyone may bear it."""
     if not isinstance(action := record.transfer.order.action, Pay):
         return None
-    return action.legs[-1].payee, action.legs[-1].currency, action.legs[-1].amount
+    legs = action.legs
+
+    def weight(leg: Leg) -> tuple[bool, int, int]:
+        same = [it for it in legs if it.currency == leg.currency]
+        others = [it for it in legs if it.currency != leg.currency]
+        is_bought = any(it.payee == leg.sender for it in others)
+        is_sold = any(it.sender == leg.payee for it in others)
+        gain = sum(it.amount * ((it.payee == leg.payee) - (it.sender == leg.payee)) for it in same)
+        return is_bought and not is_sold, gain, leg.amount
+
+    main = max(reversed(legs), key=weight)
+    return main.payee, main.currency, main.amount
 
 
 def _looked_up(record: Record) -> Kind:

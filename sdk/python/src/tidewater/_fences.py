@@ -37,6 +37,11 @@ class Fences:
             return False
         return True
 
+    def has(self, key: bytes) -> bool:
+        with suppress(OSError):
+            return any(map(is_fence, self._paths(key)))
+        return False
+
     def add_earlier(self, keys: Callable[[], Iterable[bytes]]) -> None:
         """Once for the folder."""
         if not self._has_earlier_keys:
@@ -46,9 +51,11 @@ class Fences:
                     mark.touch()
             self._has_earlier_keys = True
 
+    def _paths(self, key: bytes) -> Iterable[Path]:
+        return (self._folder / f"{self._name}-{key.hex()}.{number}" for number in count(1))
+
     def _add(self, key: bytes) -> None:
-        for number in count(1):
-            path = self._folder / f"{self._name}-{key.hex()}.{number}"
+        for path in self._paths(key):
             try:
                 return self._make(path)
             except FileExistsError:

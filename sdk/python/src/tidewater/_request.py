@@ -94,12 +94,13 @@ class Request:
             found = payer.book.search(key, self._fresh)
             # A cancellation says that nothing was paid, so it needs the whole book (O8).
             is_short = payer.book.since_us and payer.wallet not in self._older
-            if isinstance(found, bytes) and is_short and is_cancellation(self.order):
+            if is_short and is_cancellation(self.order):
                 self._older[payer.wallet] = payer.book.search_whole(key)
                 found = payer.book.search(key, self._fresh)
             if isinstance(found, bytes):
-                self._heads[payer.wallet], found = found, self._older.get(payer.wallet, [])
-            self.wanted += [(payer, it) for it in found]
+                self._heads[payer.wallet], found = found, []
+            entries = dict.fromkeys(self._older.get(payer.wallet, []) + found)
+            self.wanted += [(payer, it) for it in entries]
         self.wanted.sort(key=lambda it: rank(it[1].word))
         if not self.carries_over:
             # After the books, so that a head from after a loss is claimed for no key that it freed.
@@ -166,6 +167,8 @@ class Request:
             if it.wallet in wallets
             and (answer.is_kept or (record and record.receipt.timestamp_us < it.book.since_us))
         ]
+        for payer in () if self.carries_over else self.payers:
+            payer.fence_if_lacking(self.order.reference)
         if self._keep(keepers, answer.use.id):
             self.ending = answer
 

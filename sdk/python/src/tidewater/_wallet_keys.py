@@ -59,6 +59,11 @@ class WalletKeys:
         if self._fences:
             self._fences.add(keys)
 
+    def fence_if_lacking(self, key: bytes) -> None:
+        """Call it before a key is called used, since another folder may have used it."""
+        if self._fences and not self._fences.has(key):
+            self._fences.add([key])
+
     def carry_over(self, note: Callable[[dict[bytes, bytes]], bool]) -> None:
         """Has the book use up each key that only the folder has an answer for.
 

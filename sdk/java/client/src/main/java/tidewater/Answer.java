@@ -1,8 +1,10 @@
 package tidewater;
 
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -44,7 +46,7 @@ public final class Answer {
     }
   }
 
-  /** What a payment's last leg gives to whom. */
+  /** What a payment's main leg gives to whom. */
   private record Credit(Address payee, Amount amount) {}
 
   private final Kind kind;
@@ -108,7 +110,32 @@ public final class Answer {
 
   private static Optional<Credit> creditOf(Book.Use use) {
     var legs = use.record().map(it -> it.transfer().order().action()).filter(it -> it instanceof Action.Pay).map(Action::legs);
-    return legs.map(it -> it.get(it.size() - 1)).map(it -> new Credit(it.to(), it.amount()));
+    return legs.map(Answer::mainLeg).map(it -> new Credit(it.to(), it.amount()));
+  }
+
+  /** A fee may stand anywhere, and anybody may bear it. */
+  private static Leg mainLeg(List<Leg> legs) {
+    Comparator<Leg> weight =
+        Comparator.<Leg, Boolean>comparing(it -> endsExchange(it, legs))
+            .thenComparing(it -> gainOfPayee(it, legs))
+            .thenComparing(it -> it.amount().minorUnits());
+    return legs.stream().reduce((one, later) -> weight.compare(one, later) > 0 ? one : later).orElseThrow();
+  }
+
+  private static boolean endsExchange(Leg leg, List<Leg> legs) {
+    List<Leg> others = legs.stream().filter(it -> !it.amount().currency().equals(leg.amount().currency())).toList();
+    return others.stream().anyMatch(it -> it.to().equals(leg.from())) && others.stream().noneMatch(it -> it.from().equals(leg.to()));
+  }
+
+  private static BigInteger gainOfPayee(Leg leg, List<Leg> legs) {
+    BigInteger gain = BigInteger.ZERO;
+    for (Leg it : legs) {
+      if (it.amount().currency().equals(leg.amount().currency())) {
+        gain = it.to().equals(leg.to()) ? gain.add(it.amount().minorUnits()) : gain;
+        gain = it.from().equals(leg.to()) ? gain.subtract(it.amount().minorUnits()) : gain;
+      }
+    }
+    return gain;
   }
 
   private static Answer judge(Candidate chosen, Question question) {

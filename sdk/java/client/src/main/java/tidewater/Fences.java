@@ -36,7 +36,7 @@ final class Fences {
   boolean add(Collection<Reference> keys) {
     try {
       for (Reference key : keys) {
-        for (int number = 1; !isMade(folder.resolve(name + "-" + key.bytes() + "." + number)); number++) {
+        for (int number = 1; !isMade(file(key, number)); number++) {
           continue;
         }
       }
@@ -45,6 +45,21 @@ final class Fences {
     } catch (IOException noError) {
       return false;
     }
+  }
+
+  /** For a key that is used up, perhaps from another folder. Mostly it has one. */
+  void addIfLacking(Reference key) {
+    try {
+      for (int number = 1; !isOne(file(key, number)); number++) {
+        continue;
+      }
+    } catch (IOException lacking) {
+      add(List.of(key));
+    }
+  }
+
+  private Path file(Reference key, int number) {
+    return folder.resolve(name + "-" + key.bytes() + "." + number);
   }
 
   /** Once for the folder. */

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import tidewater.Answer.Candidate;
 import tidewater.Answer.Kind;
 import tidewater.Book.Use;
@@ -233,7 +234,8 @@ final class Payment {
       for (Reference key : each.getValue()) {
         claims.add(new Claim(book.wallet, search.head(), key));
         List<BookEntry> beyond = key.equals(order.reference()) ? older.getOrDefault(book, List.of()) : List.of();
-        var sighting = new Sighting(client, book, key, search.used().getOrDefault(key, beyond), inHand);
+        var entries = Stream.concat(beyond.stream(), search.used().getOrDefault(key, List.of()).stream());
+        var sighting = new Sighting(client, book, key, entries.distinct().toList(), inHand);
         if ((isCarrying ? sighting : sighting.withFolder()).isUsed()) {
           found.add(sighting);
         }
@@ -262,7 +264,7 @@ final class Payment {
       hasOldCopy |= isOld;
     }
     // A cancellation says that nothing was paid, so it needs the whole book (O8).
-    boolean mayLack = book.copy.since().isAfter(Instant.EPOCH) && !search.used().containsKey(order.reference());
+    boolean mayLack = book.copy.since().isAfter(Instant.EPOCH);
     if (mayLack && Answer.isCancellation(order) && wanted.contains(order.reference()) && !older.containsKey(book)) {
       older.put(book, book.copy.searchWhole(order.reference()));
       return book.copy.search(wanted);

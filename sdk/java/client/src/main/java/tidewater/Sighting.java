@@ -89,6 +89,7 @@ final class Sighting {
 
   /** Syncs what an accepted loss could undo (O3), and what a later copy could lack (O7). */
   void keep(Use use, boolean isNo) throws IOException {
+    book.fences.ifPresent(it -> it.addIfLacking(key));
     if (isNo || use.record().filter(it -> it.receipt().time().isBefore(book.copy.since())).isPresent()) {
       var answers = new HashMap<>(Map.of(key, use.id().bytes()));
       if (!use.isPaid()) {
