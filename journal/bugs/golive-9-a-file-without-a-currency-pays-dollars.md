@@ -10,7 +10,7 @@
 
 | command | without `--currency` |
 |---|---|
-| `send`, `hold`, `pay-file`, `wallet open` | the only currency that the wallet has had or issues. With several, exit code 2 |
+| `send`, `hold`, `pay-file`, `wallet open` | USD, or the network's only currency. Exit code 2 if the wallet has had or issues another. We first chose the wallet's only one: see [teller-5](teller-5-a-file-in-dollars-was-paid-in-pesos.md) |
 | `wallet seize`, `freeze`, `thaw` | the only one that the key's wallet issues |
 | `statement`, `follow`, and changes of a wallet | USD, or the network's only currency. Exit code 2 if the wallet has accounts, and none in that |
 | other reads | USD, or the network's only currency. Their answers name it |

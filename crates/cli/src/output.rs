@@ -41,7 +41,7 @@ Exit codes:
   5  refused: correct the cause, and use the same reference; after `submit`, sign anew once it has expired
   6  outcome not known yet: look it up again, and do not sign anew
   7  the proof is false
-  8  the hold was settled or released before: `tidewater hold-status` tells which
+  8  the hold was settled or released before, or a draft came after its expiry: `tidewater hold-status` tells which
   9  `cancel` came too late: the reference has been paid";
 }
 

@@ -20,7 +20,7 @@ const COLUMNS: [&str; 5] = ["to", "amount", "reference", "currency", "memo"];
 #[derive(Args, Default)]
 #[command(about = None, long_about = None)]
 pub struct Layout {
-    /// The currency, if the file has no such column, and the wallet has several.
+    /// The currency, if the file has no such column, and the wallet has had any but USD.
     #[arg(long)]
     pub currency: Option<Currency>,
     /// What stands before the decimals. It is needed only for an amount such as 1,250.

@@ -1,4 +1,5 @@
-//! The currency of a command that names none. Money moves only in one that the wallet must mean.
+//! The currency of a command that names none. It is always the [`usual`] one, so that a command never
+//! changes its meaning. Where the wallet may mean another, the command is refused.
 
 use std::time::{Duration, Instant};
 
@@ -21,8 +22,8 @@ pub struct Unnamed(pub Vec<Currency>);
 
 impl std::error::Error for Unnamed {}
 
-/// For a command that moves the wallet's money: the named one, or else the wallet's only one. It
-/// waits out an outage for as long as an order would.
+/// For a command that moves the wallet's money: the named one, or else the usual one if the wallet has
+/// had no other. It waits out an outage for as long as an order would.
 pub async fn to_move(
     client: &Client,
     named: Option<Currency>,
@@ -45,7 +46,8 @@ pub async fn to_move(
     };
     let held = terms::explaining(client, "nothing is sent".into(), reading).await;
     let held = held.context("without --currency, the wallet's accounts must be read first")?;
-    Ok(only_one(client, held)?)
+    let usual = usual(client);
+    if held.iter().all(|&it| it == usual) { Ok(usual) } else { Err(Unnamed(held).into()) }
 }
 
 /// For an issuer's order: the named one, or else the only one that it issues.
@@ -56,19 +58,14 @@ pub fn issued_by(
 ) -> Result<Currency, Unnamed> {
     let committee = client.network().committee();
     let issued = committee.currencies().iter().filter(|it| it.issuer == issuer);
-    named.map_or_else(|| only_one(client, issued.map(|it| it.currency).collect()), Ok)
-}
-
-fn only_one(client: &Client, all: Vec<Currency>) -> Result<Currency, Unnamed> {
-    match all[..] {
-        [] => Ok(usual(client)),
-        [only] => Ok(only),
-        _ => Err(Unnamed(all)),
+    match (named, Vec::from_iter(issued.map(|it| it.currency))) {
+        (Some(named), _) => Ok(named),
+        (None, all) if all.len() > 1 => Err(Unnamed(all)),
+        (None, all) => Ok(all.first().copied().unwrap_or(usual(client))),
     }
 }
 
-/// For a statement, or a change of a wallet. Its meaning must not change as the wallet gains accounts, so it refuses
-/// where [`to_move`] would choose.
+/// For a statement, or a change of a wallet. That moves no money, so the wallet may have others too.
 pub async fn to_name(
     client: &Client,
     named: Option<Currency>,
@@ -96,9 +93,17 @@ async fn held_by(client: &Client, wallet: WalletId) -> Result<Vec<Currency>, Rea
     let committee = client.network().committee();
     let all = committee.currencies();
     let holds = all.iter().filter(|_| all.len() > 1).map(async |rules| {
-        let balance = client.confirmed_balance(wallet, rules.currency).await?.statement;
-        let has_had_any = balance.amount > 0 || balance.count > 0;
-        Ok::<_, ReadError>((has_had_any || rules.issuer == wallet).then_some(rules.currency))
+        let is_held = has_had(client, wallet, rules.currency).await? || rules.issuer == wallet;
+        Ok::<_, ReadError>(is_held.then_some(rules.currency))
     });
     Ok(try_join_all(holds).await?.into_iter().flatten().collect())
+}
+
+pub async fn has_had(
+    client: &Client,
+    wallet: WalletId,
+    currency: Currency,
+) -> Result<bool, ReadError> {
+    let balance = client.confirmed_balance(wallet, currency).await?.statement;
+    Ok(balance.amount > 0 || balance.count > 0)
 }

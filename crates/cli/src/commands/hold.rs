@@ -69,7 +69,7 @@ pub struct Hold {
     /// The most that it can pay, such as 10.50.
     #[arg(long)]
     amount: String,
-    /// An ISO 4217 code. It is needed if the wallet has several currencies.
+    /// An ISO 4217 code. It is needed if the wallet has had any but USD, or the network's only one.
     #[arg(long)]
     currency: Option<Currency>,
     #[command(flatten)]
@@ -85,7 +85,10 @@ impl Hold {
         let client = self.approvers.connection.client().await?;
         let payer = wallet_file::read(&self.from)?;
         self.terms.doubting(client.read_with(payer.wallet, &payer.key))?;
-        let currency = self.terms.currency(&client, self.currency, payer.wallet).await?;
+        let currency = self
+            .terms
+            .currency(&client, &self.approvers.connection, self.currency, payer.wallet)
+            .await?;
         let amount = terms::parse_amount(&client, currency, &self.amount).await?;
         let leg = Leg { from: payer.wallet, to: self.to, currency, amount };
         let terms =

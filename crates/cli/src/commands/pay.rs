@@ -27,7 +27,7 @@ pub struct Send {
     /// How much, such as 10.50.
     #[arg(long)]
     amount: String,
-    /// An ISO 4217 code. It is needed if the wallet has several currencies.
+    /// An ISO 4217 code. It is needed if the wallet has had any but USD, or the network's only one.
     #[arg(long)]
     currency: Option<Currency>,
     #[command(flatten)]
@@ -47,7 +47,8 @@ impl Send {
         let approvers @ Approvers { connection, keep, .. } = &self.approvers;
         let (client, sender) = (connection.client().await?, wallet_file::read(&self.from)?);
         self.terms.doubting(client.read_with(sender.wallet, &sender.key))?;
-        let currency = self.terms.currency(&client, self.currency, sender.wallet).await?;
+        let currency =
+            self.terms.currency(&client, connection, self.currency, sender.wallet).await?;
         let amount = terms::parse_amount(&client, currency, &self.amount).await?;
         let legs = vec![Leg { from: sender.wallet, to: self.to, currency, amount }];
         let order = client.order_for(vec![sender.signatory()], Action::Pay { legs }).await;

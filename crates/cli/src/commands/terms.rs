@@ -9,14 +9,15 @@ use clap::Args;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_client::{
-    Client, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
-    sent_ids, unsigned,
+    Client, Final, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
+    Used, sent_ids, unsigned,
 };
 use tidewater_protocol::{
-    Action, Currency, CurrencyRules, Order, Receipt, Reference, Transfer, TransferError, Verified,
-    WalletId,
+    Action, Currency, CurrencyRules, Order, Outcome, Receipt, Reference, Rejection, Transfer,
+    TransferError, Verified, WalletId,
 };
 
+use super::currency;
 use super::outbox_folder::OutboxOptions;
 use super::verdict::Verdict;
 use crate::connection::Connection;
@@ -89,12 +90,26 @@ impl Terms {
     pub async fn currency(
         &self,
         client: &Client,
+        connection: &Connection,
         named: Option<Currency>,
         wallet: WalletId,
     ) -> anyhow::Result<Currency> {
-        match super::currency::to_move(client, named, wallet).await {
+        match currency::to_move(client, named, wallet).await {
             Err(error) if self.reference.is_some() && error.is::<ReadError>() => {
                 Err(error.context(MayBePaid))
+            }
+            // A credit in another currency has come since. A used reference cannot pay in the wrong one.
+            Err(error) => {
+                let Some(key) = &self.reference else { return Err(error) };
+                let (outbox, usual) =
+                    (self.options.open(client, connection), currency::usual(client));
+                match outbox.find(&[wallet], key.bytes).await?.as_ref().map(Final::used) {
+                    None => Err(error),
+                    Some(Used::Settled(sent, _)) if sent.legs().any(|it| it.currency != usual) => {
+                        Err(error)
+                    }
+                    Some(_) => Ok(usual),
+                }
             }
             currency => currency,
         }
@@ -153,7 +168,7 @@ pub async fn prepare(
     };
     Ok(match stored {
         Stored::Settled(sent, receipt) => {
-            let verdict = Verdict::new((&sent).into(), Some(&sent), Ok(receipt));
+            let verdict = Verdict::of_outbox(&sent, Ok(receipt));
             (sent, Some(verdict))
         }
         Stored::New(open) => {
@@ -187,8 +202,14 @@ pub async fn settle(
         sign(transfer).context(MayBePaid).inspect(|it| sent_ids::note(genesis, it))
     };
     match explaining(client, RUN_AGAIN.into(), outbox.submit(order, sign)).await {
-        Ok((transfer, result)) => Ok(Verdict::new((&transfer).into(), Some(&transfer), result)),
+        Ok((transfer, result)) => Ok(Verdict::of_outbox(&transfer, result)),
         Err(error) => match error.downcast_ref() {
+            // No time was left to sign again, as after a handover. The user has nothing to correct.
+            Some(OutboxError::Unpaid(it))
+                if it.1.entry().outcome == Outcome::rejected(Rejection::StaleBook) =>
+            {
+                Ok(Verdict::of_outbox(&it.0, Ok(it.1.clone())))
+            }
             Some(OutboxError::Unpaid(it)) => Ok(Verdict::unpaid(&it.0, it.1.entry().outcome)),
             _ => Err(with_hint(error, order)),
         },

@@ -23,6 +23,9 @@ pub struct Verdict {
     /// What to ask by, for as long as there is no receipt.
     #[serde(skip_serializing_if = "Option::is_none")]
     full_id: Option<String>,
+    /// Whether an outbox has used up its reference. A late end of a hold does not do that by itself (O4).
+    #[serde(skip)]
+    is_from_outbox: bool,
 }
 
 impl Verdict {
@@ -44,7 +47,12 @@ impl Verdict {
         if let Some(transfer) = transfer {
             answer = answer.for_payer(transfer);
         }
-        Self { answer, expired, full_id }
+        Self { answer, expired, full_id, is_from_outbox: false }
+    }
+
+    /// What an outbox has answered.
+    pub fn of_outbox(sent: &Transfer, result: Result<Verified<Receipt>, SubmitError>) -> Self {
+        Self { is_from_outbox: true, ..Self::new(sent.into(), Some(sent), result) }
     }
 
     /// A rejection that has left its reference free. After "rejected", a script would pay under another.
@@ -102,6 +110,7 @@ impl Verdict {
             // A script would pay anew under another reference after "rejected".
             _ if is(Rejection::DuplicateReference) || is(Rejection::StaleBook) => Ending::Unknown,
             _ if is(Rejection::NoHold) => Ending::HoldEnded,
+            _ if is(Rejection::HoldExpired) && self.is_bare_draft() => Ending::HoldEnded,
             _ if self.answer.refusal.as_ref().is_some_and(|it| it.reason == "no_hold") => {
                 Ending::HoldEnded
             }
@@ -112,6 +121,11 @@ impl Verdict {
             Status::Refused => Ending::Refused,
             Status::Pending | Status::Behind => Ending::Unknown,
         }
+    }
+
+    /// Whether it claims a reference, and its receipt has come past the outbox.
+    fn is_bare_draft(&self) -> bool {
+        !self.is_from_outbox && self.settled().is_some_and(|it| it.0.claims().next().is_some())
     }
 
     /// Without its transfer, only the reason can show that.

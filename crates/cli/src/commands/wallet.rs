@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
-use tidewater_client::{Client, OutboxError, Resolution};
+use tidewater_client::{Client, OutboxError, ReadError, Resolution};
 use tidewater_protocol::{Action, Currency, Leg, Outcome, PublicKey, Reference, Setting, WalletId};
 
 use super::account::Account;
@@ -113,7 +113,7 @@ fn show(file: &KeyFile, output: Output) -> anyhow::Result<Ending> {
 async fn settings(account: Account, output: Output) -> anyhow::Result<Ending> {
     let ((client, currency), wallet) = (account.open().await?, account.wallet.id);
     let proof = client.confirmed_settings(wallet, currency).await;
-    if matches!(proof, Err(tidewater_client::ReadError::Forbidden(_)))
+    if matches!(proof, Err(ReadError::Forbidden(_)))
         && let Ok(status) = client.freeze_status(wallet, currency).await
     {
         let frozen = status.statement.is_frozen();
@@ -163,6 +163,9 @@ pub struct Signing {
     /// network's only one].
     #[arg(long)]
     pub currency: Option<Currency>,
+    /// The wallet that the key acts for. It is needed if a key has a wallet of its own, and is a currency's recovery key too.
+    #[arg(long = "for", value_name = "WALLET", value_parser = wallet_file::parse_wallet)]
+    acts_for: Option<WalletId>,
     #[command(flatten)]
     pub approvers: Approvers,
 }
@@ -183,24 +186,37 @@ impl Signing {
     pub async fn open(&self) -> anyhow::Result<(Client, KeyFile)> {
         let client = self.approvers.connection.client().await?;
         let mut owner = wallet_file::read(&self.key)?;
-        owner.wallet = self.wallet_of(&owner, &client)?;
+        owner.wallet = self.wallet_of(&owner, &client).await?;
         client.read_with(owner.wallet, &owner.key)?;
         Ok((client, owner))
     }
 
     /// A file that was made without `--for` names its own key as its wallet. If a currency has that
-    /// as its recovery key, the order is for its issuer.
-    fn wallet_of(&self, file: &KeyFile, client: &Client) -> Result<WalletId, Unnamed> {
+    /// as its recovery key, the order is for its issuer, unless that wallet exists too.
+    async fn wallet_of(&self, file: &KeyFile, client: &Client) -> anyhow::Result<WalletId> {
+        if let Some(named) = self.acts_for {
+            return Ok(named);
+        }
         let committee = client.network().committee();
         let recovered = committee.currencies().iter().filter(|it| {
             [it.recovery_key, file.wallet] == [file.key.id(); 2]
                 && self.currency.is_none_or(|named| named == it.currency)
         });
-        match Vec::from_iter(recovered)[..] {
-            [] => Ok(file.wallet),
-            [only] => Ok(only.issuer),
-            ref all => Err(Unnamed(all.iter().map(|it| it.currency).collect())),
+        let (own, issuer) = match Vec::from_iter(recovered)[..] {
+            [] => return Ok(file.wallet),
+            [only] => (file.wallet, only.issuer),
+            ref all => return Err(Unnamed(all.iter().map(|it| it.currency).collect()).into()),
+        };
+        client.read_with(own, &file.key)?;
+        for rules in committee.currencies().iter().filter(|_| own != issuer) {
+            let has_had = currency::has_had(client, own, rules.currency).await;
+            ensure!(
+                !matches!(has_had, Err(ReadError::Forbidden(_))) && !has_had?,
+                "this key has a wallet of its own, and is an issuer's recovery key too. \
+                Add `--for {issuer}` for the issuer, or `--for {own}` for its own wallet"
+            );
         }
+        Ok(issuer)
     }
 }
 
@@ -237,7 +253,7 @@ pub struct Open {
     /// How much, such as 15.00. Two reserves of it stay locked.
     #[arg(long)]
     amount: String,
-    /// An ISO 4217 code. It is needed if the wallet has several currencies.
+    /// An ISO 4217 code. It is needed if the wallet has had any but USD, or the network's only one.
     #[arg(long)]
     currency: Option<Currency>,
     #[command(flatten)]

@@ -21,7 +21,7 @@ use tidewater_sheet::{Layout, NoCurrency, Row};
 
 use self::control::Control;
 use self::run::Run;
-use crate::commands::currency;
+use crate::commands::currency::{self, Unnamed};
 use crate::commands::outbox_folder::OutboxOptions;
 use crate::connection::Connection;
 use crate::output::{Ending, MayBePaid, Output};
@@ -29,6 +29,9 @@ use crate::wallet_file;
 
 const AFTER_REJECTIONS: &str = "The results say why. Pay only the rejected rows again, in a file of \
     their own, with new references and a new --run.";
+
+const PAID_BY_ANOTHER_RUN: &str = "this run is paid in part. If rows are named below, take them out, \
+    and pay the rest under a new --run";
 
 #[derive(Args)]
 pub struct PayFile {
@@ -70,18 +73,28 @@ impl PayFile {
         let bytes = fs::read(&self.file).with_context(|| format!("cannot read {name}"))?;
         let keys =
             self.from.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
-        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        // Without a key or the network, nobody can tell whether the run has begun.
+        let doubting =
+            |error: anyhow::Error| if self.dry_run { error } else { error.context(MayBePaid) };
+        let keys = keys.collect::<Result<Vec<_>, _>>().map_err(doubting)?;
         let wallet = keys[0].0;
         ensure!(keys.iter().all(|it| it.0 == wallet), "the keys in --from must be one wallet's");
-        let client = self.connection.client().await?;
+        let client = self.connection.client().await.map_err(doubting)?;
         // An amendment may have added one of the file's currencies.
         client.confirm_present().await.map_err(OutboxError::from)?;
         let (committee, refusal) = (client.network().committee(), || format!("cannot pay {name}"));
         let mut rows = self.layout.read(&bytes, wallet, &committee);
+        let mut unnamed = None;
         if rows.as_ref().is_err_and(anyhow::Error::is::<NoCurrency>) {
             client.read_with(wallet, &keys[0].1)?;
-            self.layout.currency = Some(currency::to_move(&client, None, wallet).await?);
+            if let Err(error) = currency::to_move(&client, None, wallet).await {
+                unnamed = Some(error.downcast::<Unnamed>()?);
+            }
+            self.layout.currency = Some(currency::usual(&client));
             rows = self.layout.read(&bytes, wallet, &committee);
+        }
+        if let Some(unnamed) = unnamed.take_if(|_| rows.is_err()) {
+            return Err(unnamed.into());
         }
         let rows = rows.with_context(refusal)?;
 
@@ -95,6 +108,12 @@ impl PayFile {
         let payer = Payer::new(client.clone(), keys, options)?;
         let run = Run { rows: &rows, keys: signers, payer, client: &client };
         let note = self.run.as_deref().map(|it| run.note(it)).transpose()?;
+        // A run that has begun has its currency, whatever the wallet has been credited with since.
+        if let Some(unnamed) = unnamed
+            && !run.has_begun(note.as_ref()).await?
+        {
+            return Err(unnamed.into());
+        }
         let (payments, is_new) = self.check(&run, note.as_ref()).await.with_context(refusal)?;
         let summary = announce(&rows, &payments, &committee, output)?;
         let Some(path) = self.results.as_ref().filter(|_| !self.dry_run) else {
@@ -128,6 +147,7 @@ impl PayFile {
             let own =
                 Vec::from_iter(run.rows.iter().zip(&payments).filter(is_later).map(|it| it.0));
             self.control.check_again(run.rows, [&own, &unpaid], &committee)?;
+            zeros::check(run, &unpaid).await.context(PAID_BY_ANOTHER_RUN)?;
         } else {
             let control = match self.dry_run || unpaid.is_empty() {
                 true => self.control.clone(),
@@ -137,6 +157,7 @@ impl PayFile {
             zeros::check(run, &unpaid).await?;
         }
         // This names the sum of the unpaid rows, so it comes last.
+        let cover = if begun.is_some() { cover.context(MayBePaid) } else { cover };
         cover.map(|()| (payments, begun.is_none()))
     }
 }

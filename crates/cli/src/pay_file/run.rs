@@ -55,6 +55,12 @@ impl Run<'_> {
         }
     }
 
+    /// Whether the wallet's book has this very note.
+    pub async fn has_begun(&self, note: Option<&Instruction>) -> anyhow::Result<bool> {
+        let Some(note) = note else { return Ok(false) };
+        Ok(self.payer.review([note].into_iter()).await?[0].status == Status::Applied)
+    }
+
     /// Of two files that begin one run together, the ledger takes one.
     pub async fn begin(&self, note: Instruction) -> anyhow::Result<()> {
         let noted = self.payer.start(note).await.await;

@@ -1,7 +1,7 @@
 //! A spreadsheet saves the reference `000123` as `123`, and another format adds the zeros again.
-//! The ledger takes each for a new reference, so a new run looks for the others first.
+//! The ledger takes each for a new reference, so a run looks for the others first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use tidewater_client::Resolution;
 use tidewater_connector::Instruction;
@@ -10,14 +10,23 @@ use tidewater_sheet::{Row, report};
 
 use super::run::Run;
 
-/// The most digits that are tried. No 64-bit number has more.
-const WIDEST: usize = 20;
+/// The most digits that are tried. No reference in ISO 20022 has more.
+const WIDEST: usize = 35;
 /// How many rows are looked up together, which bounds the memory.
 const ROWS_AT_ONCE: usize = 1_024;
 
-/// Fails if one of these rows has been paid under the same number, with more or fewer leading zeros.
+/// Fails if one of these rows has been paid under the same number, with more or fewer leading zeros,
+/// or is about to be.
 pub async fn check(run: &Run<'_>, unpaid: &[&Row]) -> anyhow::Result<()> {
     let mut faults = BTreeMap::new();
+    let mut lines = HashMap::new();
+    for Row { line, reference, leg, .. } in unpaid {
+        if let Some(digits) = number(reference)
+            && let Some(first) = lines.insert((digits, leg.to, leg.currency, leg.amount), line)
+        {
+            faults.insert(*line, format!("{reference} repeats row {first}, with other zeros"));
+        }
+    }
     for rows in unpaid.chunks(ROWS_AT_ONCE) {
         let others =
             rows.iter().flat_map(|&row| spellings(&row.reference).map(move |it| (row, it)));
@@ -50,11 +59,15 @@ pub async fn check(run: &Run<'_>, unpaid: &[&Row]) -> anyhow::Result<()> {
     report(faults.into_iter().collect())
 }
 
+/// A number's digits after its leading zeros.
+fn number(reference: &str) -> Option<&str> {
+    Some(reference.trim_start_matches('0')).filter(|it| it.bytes().all(|it| it.is_ascii_digit()))
+}
+
 /// The other ways to write a number. Any other text has none.
 fn spellings(reference: &str) -> impl Iterator<Item = String> {
-    let digits = reference.trim_start_matches('0');
-    let is_number = digits.bytes().all(|it| it.is_ascii_digit());
-    let widths =
-        (digits.len().max(1)..=WIDEST).filter(move |&it| is_number && it != reference.len());
-    widths.map(move |width| format!("{digits:0>width$}"))
+    number(reference).into_iter().flat_map(move |digits| {
+        let widths = (digits.len().max(1)..=WIDEST).filter(move |&it| it != reference.len());
+        widths.map(move |width| format!("{digits:0>width$}"))
+    })
 }

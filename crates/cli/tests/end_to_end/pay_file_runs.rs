@@ -105,12 +105,17 @@ fn no_money_moves_in_a_currency_that_nobody_has_named() {
     assert_eq!(balance(&folder), before);
 
     folder
-        .run("--json wallet open pesos.key --from localnet/wallets/mxn-issuer.key --amount 900")
+        .run("--json wallet open pesos.key --from localnet/wallets/mxn-issuer.key --amount 900 --currency MXN")
         .json(0);
     folder.write("pay.csv", file(["A"]).replace('@', &folder.wallet(PROVIDER).id().to_string()));
-    let summary =
-        folder.run(&format!("--json pay-file pay.csv --from pesos.key {control}")).json(0);
-    assert_eq!(summary["total"]["MXN"], "1.00");
+    let payout = format!("--json pay-file pay.csv --from pesos.key {control}");
+    for words in
+        [&payout, &format!("send --from pesos.key --to {PROVIDER} --amount 1 --reference B")]
+    {
+        let run = folder.run(words);
+        assert!(run.code == 2 && run.errors.contains("has MXN"), "{words}: {}", run.errors);
+    }
+    assert_eq!(folder.run(&format!("{payout} --currency MXN")).json(0)["total"]["MXN"], "1.00");
     for words in ["statement pesos.key", "wallet recovery-key --key pesos.key --new other.key"] {
         let run = folder.run(words);
         assert!(run.code == 2 && run.errors.contains("has MXN"), "{words}: {}", run.errors);
