@@ -193,11 +193,24 @@ impl Audit {
             let genesis = self.connection.chain.genesis.read()?;
             let archive = find_archive(location, genesis.network())?;
             // Endings come first, because a running validator's next seal removes them.
-            ensure!(
-                !archive.endings()?.is_empty() || archive.seals()?.next().is_some(),
-                "{INCOMPLETE}: {location} holds no seal and no ending, so it shows no history. \
-                 An archive of version 1 is audited together with its data folder, by --config"
-            );
+            let endings = archive.endings()?;
+            if archive.seals()?.next().is_none() {
+                ensure!(
+                    !endings.is_empty(),
+                    "{INCOMPLETE}: {location} holds no seal and no ending, so it shows no history. \
+                     An archive of version 1 is audited together with its data folder, by --config"
+                );
+                // An accepted loss empties the endings that it has undone.
+                let written = endings.iter().filter(|it| archive.items(&it.1).next().is_some());
+                let last = written.filter_map(|it| Archive::epoch_of_ending(&it.1)).max();
+                for epoch in (1..=last.unwrap_or_default().0).map(Epoch) {
+                    let lack = Lack::Handover(epoch);
+                    ensure!(
+                        archive.handover(epoch)?.is_some(),
+                        "{INCOMPLETE}: it has no seal, and lacks {lack}"
+                    );
+                }
+            }
             let history =
                 ArchivedHistory::open(with_pieces(archive, &self.pieces, genesis.network())?);
             return Ok((genesis, opening_path, Box::new(history.context(INCOMPLETE)?)));

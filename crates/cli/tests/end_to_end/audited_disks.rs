@@ -39,6 +39,13 @@ fn an_emptied_archive_fails_the_audit_of_a_network_with_one_seal() {
 }
 
 #[test]
+fn an_archive_without_its_seals_and_handovers_is_not_called_sound() {
+    let (folder, own) = stopped_after(1);
+    ["seals", "handovers"].into_iter().for_each(|it| fs::remove_dir_all(own.join(it)).unwrap());
+    folder.run("audit --archive localnet/validator-0/archive").assert_fails_with("has no seal");
+}
+
+#[test]
 fn the_variables_that_name_a_validator_do_not_count_for_a_disk_and_the_options_do() {
     let (folder, _) = stopped_after(1);
     let [data, archive] = ["data", "archive"].map(|it| format!("--{it} localnet/validator-0/{it}"));
