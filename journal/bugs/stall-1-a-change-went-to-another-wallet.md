@@ -6,7 +6,7 @@
 
 **Cause.** Our fix of [golive-1](golive-1-an-issuers-recovery-key-cannot-stop-a-thief.md) took every such key file for the issuer's.
 
-**Fix.** It does so only if the key's own wallet has never had money. Otherwise the command refuses, and asks for `--for WALLET`. To choose the own wallet then would have let a thief bring golive-1 back with one credit.
+**Fix.** It does so only if the key's own wallet has never had money and issues none, and never for a freeze or a seizure. Otherwise the command refuses, and asks for `--for WALLET`. To choose the own wallet then would have let a thief bring golive-1 back with one credit.
 
 **Test.** `a_key_with_its_own_wallet_must_say_whether_it_acts_for_an_issuer`.
 

@@ -29,7 +29,7 @@ impl Subject {
 
     async fn open(&self) -> anyhow::Result<(Client, KeyFile, Currency)> {
         let ((client, issuer), Signing { key, currency, .. }) =
-            (self.issuer.open().await?, &self.issuer);
+            (self.issuer.open_as_named().await?, &self.issuer);
         let currency = currency::issued_by(&client, *currency, issuer.wallet)?;
         let is_issuer = terms::rules(&client, currency).await?.issuer == issuer.wallet;
         ensure!(is_issuer, "{} is not a key of the issuer of {currency}", key.display());

@@ -183,10 +183,20 @@ impl Signing {
         self.approvers.give(&client, order, &Terms::default(), (&owner, new), output).await
     }
 
+    /// For a change of a wallet, which its recovery key may sign.
     pub async fn open(&self) -> anyhow::Result<(Client, KeyFile)> {
+        let (client, mut owner) = self.open_as_named().await?;
+        if self.acts_for.is_none() {
+            owner.wallet = self.wallet_of(&owner, &client).await?;
+            client.read_with(owner.wallet, &owner.key)?;
+        }
+        Ok((client, owner))
+    }
+
+    pub async fn open_as_named(&self) -> anyhow::Result<(Client, KeyFile)> {
         let client = self.approvers.connection.client().await?;
         let mut owner = wallet_file::read(&self.key)?;
-        owner.wallet = self.wallet_of(&owner, &client).await?;
+        owner.wallet = self.acts_for.unwrap_or(owner.wallet);
         client.read_with(owner.wallet, &owner.key)?;
         Ok((client, owner))
     }
@@ -194,9 +204,6 @@ impl Signing {
     /// A file that was made without `--for` names its own key as its wallet. If a currency has that
     /// as its recovery key, the order is for its issuer, unless that wallet exists too.
     async fn wallet_of(&self, file: &KeyFile, client: &Client) -> anyhow::Result<WalletId> {
-        if let Some(named) = self.acts_for {
-            return Ok(named);
-        }
         let committee = client.network().committee();
         let recovered = committee.currencies().iter().filter(|it| {
             [it.recovery_key, file.wallet] == [file.key.id(); 2]
@@ -207,11 +214,12 @@ impl Signing {
             [only] => (file.wallet, only.issuer),
             ref all => return Err(Unnamed(all.iter().map(|it| it.currency).collect()).into()),
         };
-        client.read_with(own, &file.key)?;
         for rules in committee.currencies().iter().filter(|_| own != issuer) {
             let has_had = currency::has_had(client, own, rules.currency).await;
             ensure!(
-                !matches!(has_had, Err(ReadError::Forbidden(_))) && !has_had?,
+                rules.issuer != own
+                    && !matches!(has_had, Err(ReadError::Forbidden(_)))
+                    && !has_had?,
                 "this key has a wallet of its own, and is an issuer's recovery key too. \
                 Add `--for {issuer}` for the issuer, or `--for {own}` for its own wallet"
             );

@@ -1,14 +1,15 @@
 //! Checks the rows against the ledger, and pays those that are left.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::TryFutureExt;
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressStyle};
-use tidewater_client::{Client, OutboxError};
+use tidewater_client::{Client, Outbox, OutboxError, Resolution};
 use tidewater_connector::{Failure, Instruction, Payer, Payment, Status};
-use tidewater_protocol::{Action, Digest, PublicKey, Reference, Settings, codec};
+use tidewater_protocol::{Action, Digest, Outcome, PublicKey, Reference, Settings, codec};
 use tidewater_sheet::{Row, report};
 
 use super::totals;
@@ -88,17 +89,23 @@ impl Run<'_> {
             // A killed run's payment may have come after the review, and before the balances.
             payments = review().await?;
         }
-        let having = |status| rows.iter().zip(&payments).filter(move |it| it.1.status == status);
-        let fault = |(Row { line, reference, .. }, it): (&Row, &Payment)| match it.has_paid {
-            true => (*line, format!("{reference} has been paid with other contents")),
-            false => (
-                *line,
-                format!(
-                    "{reference} was rejected with other contents, or cancelled; it needs a new reference"
-                ),
-            ),
+        let conflicts =
+            Vec::from_iter(rows.iter().zip(&payments).filter(|it| it.1.status == Status::Conflict));
+        let doubtful = conflicts.iter().filter(|it| !it.1.has_paid).filter_map(|it| it.1.id);
+        let doubtful = Vec::from_iter(doubtful);
+        let found = doubtful.iter().zip(self.client.lookup_all(&doubtful).await?);
+        let moving =
+            HashSet::<_>::from_iter(found.filter(|it| may_have_paid(&it.1)).map(|it| it.0));
+        let fault = |(Row { line, reference, .. }, it): (&Row, &Payment)| {
+            let fault = match it.id.filter(|id| moving.contains(id)) {
+                _ if it.has_paid => "has been paid with other contents".into(),
+                Some(id) => format!("may have been paid by {id}, such as a hold; look that up"),
+                None => "was rejected with other contents, or cancelled; it needs a new reference"
+                    .into(),
+            };
+            (*line, format!("{reference} {fault}"))
         };
-        report(having(Status::Conflict).map(fault).collect())?;
+        report(conflicts.into_iter().map(fault).collect())?;
         let cover = self.cover(&payments, &accounts);
         Ok((payments, cover))
     }
@@ -158,5 +165,18 @@ impl Run<'_> {
 
     pub fn unpaid(&self, payments: &[Payment]) -> Vec<&Row> {
         self.rows.iter().zip(payments).filter(|it| it.1.status.is_open()).map(|it| it.0).collect()
+    }
+}
+
+/// A hold may be settled, and an outsider's payment may be for the same debt.
+pub fn may_have_paid(found: &Resolution) -> bool {
+    match found {
+        Resolution::Settled(sent, receipt) => {
+            receipt.entry().outcome == Outcome::Applied
+                && sent.action() != Ok(Action::Note)
+                && Outbox::gateway_code(sent).is_none()
+        }
+        Resolution::Pending => true,
+        Resolution::Expired(_) | Resolution::Absent => false,
     }
 }

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 
 use tidewater_client::Resolution;
 use tidewater_connector::Instruction;
-use tidewater_protocol::Reference;
+use tidewater_protocol::{Action, Leg, Reference, Transfer};
 use tidewater_sheet::{Row, report};
 
-use super::run::Run;
+use super::run::{Run, may_have_paid};
 
 /// The most digits that are tried. No reference in ISO 20022 has more.
 const WIDEST: usize = 35;
@@ -42,13 +42,20 @@ pub async fn check(run: &Run<'_>, unpaid: &[&Row]) -> anyhow::Result<()> {
             continue;
         }
         let payments = run.payer.review(others.iter().map(|it| &it.2)).await?;
-        let paid = others.iter().zip(payments).filter(|it| it.1.has_paid);
-        let (paid, ids): (Vec<_>, Vec<_>) = paid.filter_map(|it| Some((it.0, it.1.id?))).unzip();
-        for ((row, text, _), found) in paid.into_iter().zip(run.client.lookup_all(&ids).await?) {
+        let used = others.iter().zip(&payments).filter(|it| !it.1.status.is_open());
+        let (used, ids): (Vec<_>, Vec<_>) = used.filter_map(|it| Some((it, it.1.id?))).unzip();
+        for (((row, text, _), payment), found) in
+            used.into_iter().zip(run.client.lookup_all(&ids).await?)
+        {
+            let verb = match payment.has_paid {
+                true => "has been paid",
+                false if may_have_paid(&found) => "may have been paid",
+                false => continue,
+            };
             // The spreadsheet may have changed the memo too, so only the payee and the amount count.
-            if !matches!(found, Resolution::Settled(it, _) if it.legs().all(|it| it != row.leg)) {
+            if !matches!(found, Resolution::Settled(it, _) if !legs(&it).contains(&row.leg)) {
                 let fault = format!(
-                    "{} has been paid as {text}. A spreadsheet may have changed the zeros, so go \
+                    "{} {verb} as {text}. A spreadsheet may have changed the zeros, so go \
                     back to the file as it was made",
                     row.reference
                 );
@@ -57,6 +64,14 @@ pub async fn check(run: &Run<'_>, unpaid: &[&Row]) -> anyhow::Result<()> {
         }
     }
     report(faults.into_iter().collect())
+}
+
+/// Those of a hold are what its settlement would pay.
+fn legs(sent: &Transfer) -> Vec<Leg> {
+    match sent.action() {
+        Ok(Action::Hold { terms } | Action::Settle { terms, .. }) => terms.legs,
+        _ => sent.legs().collect(),
+    }
 }
 
 /// A number's digits after its leading zeros.

@@ -4,6 +4,9 @@ use std::fs;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use tidewater_protocol::{Currency, Reference};
+use tidewater_testkit::expect_failure;
+
 use crate::harness::{ALICE, BOB, Folder, Process, eventually};
 use crate::outside_signers::{hsm_key, new_file};
 use crate::pay_file::{balance, pay};
@@ -91,6 +94,7 @@ fn a_key_with_its_own_wallet_must_say_whether_it_acts_for_an_issuer() {
     let signing = folder.run(&format!("wallet new minting.key --for {ISSUER}")).output;
     let reset = format!("--signing-key {signing} --recovery-key {}", folder.wallet(ALICE).id());
     crate::upgrade::amend(&folder, "reset", &format!("--reset-issuer USD {reset}"));
+    run(&format!("wallet freeze {BOB} --key {ALICE}")).assert_fails_with("not a key of the issuer");
     let replace = |new: &str| run(&format!("wallet replace-key --key {ALICE} --new {new}"));
     replace("own.key").assert_fails_with("--for");
     replace(&format!("own.key --for {ALICE}")).json(0);
@@ -135,4 +139,21 @@ fn an_order_that_a_handover_has_made_stale_is_not_called_refused() {
     let code = sending.0.wait().unwrap().code();
     assert!(matches!(code, Some(4 | 6)), "{code:?}");
     folder.run(&send).json(0);
+}
+
+#[tokio::test]
+async fn a_cancellation_does_not_deny_a_corrected_payment_that_was_made_plainly() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    folder
+        .run(&format!("--json send --from {ALICE} --to {BOB} --amount 2000000 --reference R"))
+        .json(3);
+    let client = folder.client();
+    let mut order = client.order(folder.wallet(BOB).id(), Currency::USD, 20_000_000).await;
+    order.reference = Reference::from_text("R").unwrap();
+    client.submit(folder.wallet(ALICE).sign(&order).unwrap()).await.unwrap();
+    let code = folder.run(&format!("cancel --from {ALICE} --reference R")).code;
+    expect_failure("teller-10", "nothing was paid", || {
+        assert_ne!(code, 0, "it says that nothing was paid")
+    });
 }

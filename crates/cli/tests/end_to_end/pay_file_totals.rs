@@ -80,6 +80,10 @@ fn the_respelled_reference_of_a_settled_hold_is_not_paid_again() {
     let before = balance(&folder);
     pay(&folder, &file("1,777|2,NEW"), "--run A --count 1 --total 2")
         .assert_fails_with("unpaid rows");
+    for row in ["1,000777", "1,777"] {
+        pay(&folder, &file(row), "--run A --count 1 --total 1")
+            .assert_fails_with("may have been paid");
+    }
     assert_eq!(balance(&folder), before);
 }
 
