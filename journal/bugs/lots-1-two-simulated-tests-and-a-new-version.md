@@ -15,4 +15,4 @@ The simulator's stand-in for the SDK's caller then slept until the deadline as i
 | 8, 2 | 8 | 12.6 s |
 | 7, 5 | 9 | 13.3 s |
 
-So version 7 broke that limit too, in a seed that the test never reached, since it stops at its first finding. The limit stays for seven wins, and each further one adds a second. The gap itself is [ordering-6](ordering-6-odds.md), and stays marked.
+So version 7 broke that limit too, in a seed that the test never reached, since it stops at its first finding. The limit stays for seven wins, and each further one adds a second. A review of that change saw that the search now ends at seed 2, so seed 5 is run as well. The gap itself is [ordering-6](ordering-6-odds.md), and stays marked.

@@ -318,13 +318,16 @@ fn outage_with_lucky_liars(seed: u64) -> Run {
 /// One of the seven is patient. The outage ends with the rehearsal's draw in about one seed of four.
 #[test]
 fn p6_holds_after_an_outage_even_if_liars_win_seven_elections_in_a_row() {
-    let found = first_findings(0..64, outage_with_lucky_liars, |run| {
+    let check = |run: &Run| {
         assert_finds_at_most(run, "no new receipt");
         // One of the seven may win the next draws too, and each of those takes about a second.
         let wins = run.reached.get("draws won by liars in a row").copied().unwrap_or_default();
         let most_s = 12 + wins.saturating_sub(7);
         assert!(run.longest_gap.as_secs() < most_s, "worse than ordering-6: {:?}", run.longest_gap);
-    });
+    };
+    let found = first_findings(0..64, outage_with_lucky_liars, check);
+    // The search may end at a seed with more wins. This one has exactly seven.
+    check(&outage_with_lucky_liars(5));
     assert!(found.iter().all(|it| it.reached["draws won by liars in a row"] >= 5), "{found:?}");
     expect_failure("ordering-6", "no new receipt", || assert!(found.is_empty(), "{found:?}"));
 }

@@ -35,6 +35,8 @@ def test_a_cut_off_counts_at_half_speed_while_the_ledger_is_ahead(
     client, now_us = localnet.client(), time.time_ns() // 1000
     cut_off_us, ledger_us = now_us + 40 * 10**6, now_us + 3600 * 10**6
     assert client.deadline_at(cut_off_us) == cut_off_us
-    monkeypatch.setattr(client, "now_us", lambda: ledger_us)
+    # A time that was signed before an outage of 50 s, and that no reading replaces.
+    monkeypatch.setattr(client, "now_us", lambda: ledger_us + 25 * 10**6)
+    monkeypatch.setattr(client._roster.clock, "_signed", (ledger_us / 1e6, time.monotonic() - 50))
     assert ledger_us < client.deadline_at(cut_off_us) <= ledger_us + 20 * 10**6
     assert client.deadline_at(now_us) == now_us

@@ -124,7 +124,7 @@ impl Statement {
 }
 
 const POST_DATED: &str = "Final already, but dated after this period because a clock was wrong";
-const BOOKED_LATE: &str = "What is booked late was dated in this period by clocks that were set back. An earlier statement of it may lack that.";
+const BOOKED_LATE: &str = "What is booked late is dated in this period but was booked after it, as after wrong clocks or an accepted loss. An earlier statement of it may lack that.";
 const BACK_DATED: &str = "In the opening balance, since clocks were set back. An earlier statement of their dates may lack these";
 
 pub fn show_statement(

@@ -193,7 +193,7 @@ pub fn show(
             let mut text = text + "; `balance --holds` shows those";
             if !it.back_dated.is_empty() {
                 value["back_dated"] = json!(it)["back_dated"].take();
-                text += "\nIt counts payments that were dated by clocks that were set back. An earlier proof may lack them.";
+                text += "\nIt counts payments that were booked after their date, as after wrong clocks or an accepted loss. An earlier proof may lack them.";
             }
             (value, text)
         }

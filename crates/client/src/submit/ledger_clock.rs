@@ -43,6 +43,12 @@ impl LedgerClock {
         self.guess(REFRESH_INTERVAL)
     }
 
+    /// Nothing is added to the signed time, since the ledger's may have stood still since.
+    fn deadline_at(&self, cut_off: Timestamp) -> Timestamp {
+        let left = cut_off.since(SystemTime::now().into());
+        if left.is_zero() { cut_off } else { cut_off.max(self.guess(Duration::ZERO) + left / 2) }
+    }
+
     fn guess(&self, most_added: Duration) -> Timestamp {
         let signed = *self.signed.lock();
         let ledgers = signed.map(|(time, got_at)| time + most_added.min(got_at.elapsed() / 2));
@@ -92,9 +98,10 @@ impl Client {
     /// The deadline of an order that must take no effect after `cut_off` by this machine's clock. While
     /// the ledger's time is ahead, that runs at half speed (K7).
     pub async fn deadline_at(&self, cut_off: Timestamp) -> Timestamp {
-        let now = self.now().await;
-        let left = cut_off.since(SystemTime::now().into());
-        if left.is_zero() { cut_off } else { cut_off.max(now + left / 2) }
+        let clock = &self.network().clock;
+        clock.hint(Timestamp::default());
+        self.now().await;
+        clock.deadline_at(cut_off)
     }
 
     /// The latest deadline for which to sign a stranger's order, so that it binds for no longer in real time
@@ -182,6 +189,13 @@ mod tests {
     fn k7_an_outage_does_not_carry_a_deadline_away_from_the_ledger() {
         let signed = Timestamp::from(SystemTime::now()) + 24 * HOUR;
         assert_eq!(after_an_outage(signed).for_a_deadline(), signed + REFRESH_INTERVAL);
+    }
+
+    #[test]
+    fn k7_an_outage_adds_nothing_to_a_cut_off() {
+        let now = Timestamp::from(SystemTime::now());
+        let (signed, life) = (now + HOUR, Duration::from_secs(40));
+        assert!(after_an_outage(signed).deadline_at(now + life) <= signed + life / 2);
     }
 
     #[test]

@@ -145,9 +145,13 @@ class Client:
 
         While the ledger's time is ahead, that runs at half speed.
         """
-        now_us = self.now_us()
+        clock = self._roster.clock
+        clock.hint(0)
+        self.now_us()
+        # Nothing is added to the signed time, since the ledger's may have stood still since.
+        signed_us = int(clock.estimate_s(most_added_s=0) * 1e6)
         left_us = cut_off_us - time.time_ns() // 1000
-        return max(cut_off_us, now_us + left_us // 2) if left_us > 0 else cut_off_us
+        return max(cut_off_us, signed_us + left_us // 2) if left_us > 0 else cut_off_us
 
     def order(self, wallet: Signer | Party, payee: str, currency: str, amount: int) -> Order:
         """A payment of one leg, which only the sender signs."""

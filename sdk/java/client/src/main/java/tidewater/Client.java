@@ -463,7 +463,9 @@ public final class Client implements AutoCloseable {
    * While the ledger's time is ahead, that runs at half speed.
    */
   public Instant deadlineAt(Instant cutOff) {
-    return LedgerClock.deadlineAt(cutOff, now(), clock.instant()).truncatedTo(ChronoUnit.MICROS);
+    roster.clock.hint(Instant.EPOCH);
+    now();
+    return roster.clock.deadlineAt(cutOff).truncatedTo(ChronoUnit.MICROS);
   }
 
   private Order order(List<Party> signers, Action action) {

@@ -47,8 +47,10 @@ final class LedgerClock {
     return guess(Long.MAX_VALUE);
   }
 
-  static Instant deadlineAt(Instant cutOff, Instant ledgers, Instant ours) {
-    Instant halved = ledgers.plus(Duration.between(ours, cutOff).dividedBy(2));
+  /** Nothing is added to the signed time, since the ledger's may have stood still since. */
+  Instant deadlineAt(Instant cutOff) {
+    Instant ours = own.instant();
+    Instant halved = guess(0).plus(Duration.between(ours, cutOff).dividedBy(2));
     return cutOff.isAfter(ours) && halved.isAfter(cutOff) ? halved : cutOff;
   }
 

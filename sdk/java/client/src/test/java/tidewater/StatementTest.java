@@ -11,6 +11,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -95,12 +96,22 @@ class StatementTest extends NetworkTest {
   }
 
   @Test
-  void aCutOffCountsAtHalfSpeedWhileTheLedgerIsAhead() {
+  void aCutOffCountsAtHalfSpeedWhileTheLedgerIsAhead() throws Exception {
     Instant now = Instant.EPOCH;
     Instant cutOff = now.plusSeconds(40);
-    assertEquals(cutOff, LedgerClock.deadlineAt(cutOff, now.plusSeconds(10), now));
-    assertEquals(now.plusSeconds(3620), LedgerClock.deadlineAt(cutOff, now.plusSeconds(3600), now));
-    assertEquals(now, LedgerClock.deadlineAt(now, now.plusSeconds(3600), now));
+    assertEquals(cutOff, afterAnOutage(now.plusSeconds(10), now).deadlineAt(cutOff));
+    assertEquals(now.plusSeconds(3620), afterAnOutage(now.plusSeconds(3600), now).deadlineAt(cutOff));
+    assertEquals(now, afterAnOutage(now.plusSeconds(3600), now).deadlineAt(now));
+  }
+
+  /** The ledger's time was signed 50 s ago, and may have stood still since. */
+  private static LedgerClock afterAnOutage(Instant signed, Instant now) throws InterruptedException {
+    var passedNanos = new AtomicLong();
+    var clock = new LedgerClock(() -> now, passedNanos::get);
+    clock.hint(signed);
+    clock.now(() -> signed);
+    passedNanos.set(50_000_000_000L);
+    return clock;
   }
 
   @Test
