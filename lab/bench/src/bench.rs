@@ -89,7 +89,7 @@ async fn run(bench: &Bench, layout: &Layout) -> Result<Report> {
         network::start(layout, Shard::WHOLE, &launcher)?;
         network::await_ready(layout, Shard::WHOLE).await?;
         crate::load(layout, Shard::WHOLE, &bench.load, &launcher).await?;
-        Report::new(&crate::check(layout, Shard::WHOLE, false).await?)
+        Report::new(&crate::check(layout, Shard::WHOLE, false, false).await?)
     };
     tokio::select! {
         report = steps => report,

@@ -130,12 +130,16 @@ pub struct Check {
     /// Also wait for the final outcome of every transfer that got no receipt in time
     #[arg(long)]
     resolve: bool,
+    /// The members have accepted a loss, so a loss block is no violation
+    #[arg(long)]
+    accepted_loss: bool,
 }
 
 impl Check {
     pub async fn run(self) -> Result<Verdict> {
+        let (layout, shard) = (self.part.layout()?, self.part.shard);
         let summary =
-            tidewater_bench::check(&self.part.layout()?, self.part.shard, self.resolve).await?;
+            tidewater_bench::check(&layout, shard, self.resolve, self.accepted_loss).await?;
         files::write_json(&self.summary, &summary)?;
         summary.violations().iter().for_each(|violation| println!("{violation}"));
         Ok(if summary.violations().is_empty() { Verdict::Held } else { Verdict::Broken })

@@ -409,13 +409,21 @@ fn the_check_follows_a_handover_that_no_plan_has_made() {
         accept_loss(&config, genesis.unwrap().hash()).unwrap();
     }
     lab.expect(0, "start --dir host0 --wait");
-    let start = (SystemTime::now() + Duration::from_secs(4)).duration_since(UNIX_EPOCH).unwrap();
-    let load = format!("--start-at {} --rate 100 --seconds 2", start.as_secs());
+    // The load is signed by this machine's clock, so it waits until the ledger's lead has shrunk.
+    let start = (SystemTime::now() + Duration::from_secs(50)).duration_since(UNIX_EPOCH).unwrap();
+    let load = format!("--start-at {} --rate 100 --seconds 2 --deadline-s 58", start.as_secs());
     lab.expect(0, &format!("load --dir host0 {load}"));
-    lab.expect(0, "check --dir host0 --summary 0.json");
+    assert!(
+        lab.expect(1, "check --dir host0 --summary 0.json").contains("P1: the log does not lead")
+    );
+    lab.expect(0, "check --dir host0 --summary 0.json --accepted-loss");
     lab.expect(0, "merge 0.json --json report.json");
     let report: Report = files::read_json(&lab.path("report.json")).unwrap();
-    assert!(report.acked > 0 && report.log_length > report.acked, "{report}");
+    // The loss block is empty.
+    assert!(
+        report.acked > 0 && report.log_length == report.acked && report.epochs == 2,
+        "{report}"
+    );
 }
 
 #[test]

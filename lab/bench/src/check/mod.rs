@@ -41,8 +41,14 @@ const QUEUED_PAGES: usize = 64;
 /// Judges this host's record, once the load has ended on every host.
 ///
 /// If it `resolves`, it also asks for the final outcome of every transfer that got no receipt in
-/// time, and counts those among the clients' `late_receipts` and `proven_expiries`.
-pub async fn check(layout: &Layout, shard: Shard, resolves: bool) -> Result<Summary> {
+/// time, and counts those among the clients' `late_receipts` and `proven_expiries`. A loss block is a
+/// violation unless the network `has_accepted_loss`.
+pub async fn check(
+    layout: &Layout,
+    shard: Shard,
+    resolves: bool,
+    has_accepted_loss: bool,
+) -> Result<Summary> {
     let (run, submissions) = load::saved(layout)?;
     let strikes = Strike::published(layout)?;
     let genesis = network::genesis(layout)?;
@@ -65,7 +71,7 @@ pub async fn check(layout: &Layout, shard: Shard, resolves: bool) -> Result<Summ
         violations: Vec::new(),
         machines: BTreeMap::from([(machine()?, 1)]),
     };
-    let mut record = Record { submissions, ..Record::default() };
+    let mut record = Record { has_accepted_loss, submissions, ..Record::default() };
     let entries_read = Arc::new(AtomicU64::new(0));
     let expected =
         summary.traffic.acked_length * shard.validators(layout.validators()).len() as u64;
