@@ -113,6 +113,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [quorum-1: turning seizure off got honest validators banned](quorum-1-seizure-across-a-handover-bans-honest-validators.md)
 - [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md): **open**
 - [warden-7: a change of keys took a move back](warden-7-a-change-of-keys-takes-a-move-back.md)
+- [warden-9: a new machine silences its member's present validator](warden-9-a-new-machine-silences-the-present-one.md): **open**
 
 ## Accepted losses
 
@@ -243,6 +244,8 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [listed-12, listed-21: a member that catches up misjudges its own lag](listed-12-a-returners-backlog-counts-as-a-wait.md): **open**
 - [quorum-3: a member that was paused waited as long again](quorum-3-a-paused-member-waits-as-long-again.md)
 - [turncoat-3: one liar made a chosen validator refuse its clients](turncoat-3-late-batches-shut-an-honest-validator.md)
+- [stall-1: the change of a wallet went to an issuer](stall-1-a-change-went-to-another-wallet.md)
+- [stall-2: an audit passed an archive that it had not read](stall-2-an-audit-passed-an-archive-that-it-had-not-read.md)
 
 ## Answers
 
@@ -298,6 +301,8 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [witness-1: an order was paid after its cut-off](witness-1-an-order-was-paid-after-its-cut-off.md)
 - [witness-2: the past was called the future](witness-2-the-past-was-called-the-future.md)
 - [witness-4: false dates after the clocks were right](witness-4-false-dates-after-the-clocks-were-right.md)
+- [dial-1: a hold of 10 s lasted an hour](dial-1-a-hold-of-ten-seconds-lasted-an-hour.md)
+- [dial-2: a cut-off was overrun after a restart](dial-2-a-cut-off-was-overrun-after-a-restart.md)
 
 ## Storage, the archive and audits
 
@@ -581,8 +586,8 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [final-2: eight fees hide the plain payment after them](final-2-eight-fees-hide-a-plain-payment.md): **open**
 - [final-3: the first release pays what another folder has paid](final-3-the-first-release-pays-what-another-folder-has-paid.md): **open**
 - [final-4: a seizure of version 7 is made again](final-4-a-seizure-of-version-7-is-made-again.md): **open**
-- [ledgerside-3: one key of a policy made look-ups and cancellations say "paid"](ledgerside-3-one-key-made-a-reference-look-paid.md): **open**
-- [ledgerside-3: the connector's look-ups had rules of their own (also admitted-3, ledgerside-9 and remit-10)](ledgerside-3-the-connectors-look-ups.md): **open**
+- [ledgerside-3: one key of a policy made look-ups and cancellations say "paid"](ledgerside-3-one-key-made-a-reference-look-paid.md)
+- [ledgerside-3: the connector's look-ups had rules of their own (also admitted-3, ledgerside-9 and remit-10)](ledgerside-3-the-connectors-look-ups.md)
 - [ledgerside-4: `payment sign` hid a reference that it used up](ledgerside-4-sign-hid-a-used-reference.md)
 - [ledgerside-9: one payment made eight references say "applied"](ledgerside-9-one-payment-answered-for-eight.md)
 - [payer-2: `receipt get` called a free reference rejected](payer-2-a-free-reference-was-called-rejected.md)
@@ -592,6 +597,16 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [payer-8: Python's outbox paid an order, and called it a conflict](payer-8-a-list-is-not-a-tuple.md)
 - [payer-9: a provider's older entry hid the receipt of a paid exchange](payer-9-a-providers-entry-hid-the-receipt.md)
 - [remit-10: a settlement that was told `rejected` was paid after an accepted loss](remit-10-a-rejected-settlement-was-paid-after-a-loss.md)
+- [teller-1: with a horizon, Python and Java cancelled a paid reference](teller-1-a-short-copy-cancelled-a-paid-reference.md)
+- [teller-2: a fee in the last leg was taken for the debt](teller-2-a-fee-in-the-last-leg-looked-paid.md)
+- [teller-3: a stranger's credit in pesos stopped every repeat](teller-3-a-credit-in-pesos-stopped-every-repeat.md)
+- [teller-4: a reference that the folder had just answered had no fence](teller-4-an-answered-reference-had-no-fence.md)
+- [teller-5: a file in dollars was paid in pesos](teller-5-a-file-in-dollars-was-paid-in-pesos.md)
+- [teller-6: a late draft was "rejected", and its reference stayed free](teller-6-a-late-draft-was-called-final.md)
+- [teller-7: three ways past the check of leading zeros](teller-7-three-ways-past-the-check-of-zeros.md)
+- [teller-8: a run that had begun exited with 1](teller-8-a-begun-run-exited-with-1.md)
+- [teller-9: `pay-file` called a settled hold's reference rejected](teller-9-pay-file-called-a-settled-hold-rejected.md)
+- [teller-10: a corrected payment that is made plainly counts as a fee](teller-10-a-corrected-plain-payment-counts-as-a-fee.md): **open**
 
 ## SDKs and the command
 
@@ -688,6 +703,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [turncoat-5: slow look-ups kept a payee's feed behind](turncoat-5-slow-look-ups-in-rust.md)
 - [turncoat-6: in Python and Java, each read waited for the same silent validators](turncoat-6-silent-validators-in-python-and-java.md)
 - [turncoat-6: with f silent, a wallet's first payment could fail at every try](turncoat-6-silent-validators-in-rust.md)
+- [handover-1: an order that a handover had made stale was called refused](handover-1-a-stale-order-was-called-refused.md)
 
 ## `pay-file`
 
@@ -938,3 +954,4 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-46: the only checker of holds, policies and coding was not in the repository](known-46-the-second-checker.md)
 - [strain-4: the lab's check called a handover from outside a fork](strain-4-the-labs-check-misses-a-handover.md)
 - [lots-1: two simulated tests failed with the lots of version 8](lots-1-two-simulated-tests-and-a-new-version.md)
+- [lots-2: the lab's check knew no loss block](lots-2-the-check-knew-no-loss-block.md)

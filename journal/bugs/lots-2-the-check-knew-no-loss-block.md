@@ -1,4 +1,4 @@
-# lab-loss-1: the lab's check knew no loss block
+# lots-2: the lab's check knew no loss block
 
 **Found by** the first full run of the tests after protocol version 8.
 
