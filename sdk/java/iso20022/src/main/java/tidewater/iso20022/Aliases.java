@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import tidewater.Address;
 import tidewater.Book;
 import tidewater.Outbox.Key;
@@ -46,19 +47,38 @@ final class Aliases {
     }
   }
 
-  /** The keys that the transaction's order must claim. Throws CancellationException if it has a twin. */
-  List<Key> keysFor(Copy copy) throws IOException, InterruptedException {
+  /** The keys that the transaction's payment must claim. Throws CancellationException if it has a twin. */
+  List<Key> keysToPay(Copy copy) throws IOException, InterruptedException {
     earlier.objectionTo(copy).ifPresent(Aliases::holdBack);
+    return keysFor(copy, (holder, alias) -> holder.standsForATwinOf(copy, alias));
+  }
+
+  /**
+   * The same for its rejection. A rejected twin with the same kinds of ids does not stop that: it has the same
+   * key, and so stands for no payment. It is another spelling, which may have come first after a loss.
+   */
+  List<Key> keysToReject(Copy copy) throws IOException, InterruptedException {
+    earlier.objectionTo(copy).ifPresent(Aliases::holdBack);
+    return keysFor(copy, (holder, alias) -> holder.standsForATwinOf(copy, alias) && (holder.isPaid() || !holder.hasTheSameKindsOfIds(copy)));
+  }
+
+  /** The keys that would hold back its twins from now on, whichever it has already. */
+  List<Key> keysToGuard(Copy copy) throws IOException, InterruptedException {
+    return keysFor(copy, (holder, alias) -> false);
+  }
+
+  private List<Key> keysFor(Copy copy, BiPredicate<Precedent, Alias> isInTheWay) throws IOException, InterruptedException {
     var keys = new ArrayList<Key>();
     for (Alias alias : Alias.allOf(copy.ids(), copy.sum())) {
       for (Address wallet : books.searched()) {
-        nextKey(copy, alias, wallet).filter(it -> books.claimed().contains(wallet)).ifPresent(keys::add);
+        nextKey(copy, alias, wallet, isInTheWay).filter(it -> books.claimed().contains(wallet)).ifPresent(keys::add);
       }
     }
     return keys;
   }
 
-  private Optional<Key> nextKey(Copy copy, Alias alias, Address wallet) throws IOException, InterruptedException {
+  private Optional<Key> nextKey(Copy copy, Alias alias, Address wallet, BiPredicate<Precedent, Alias> isInTheWay)
+      throws IOException, InterruptedException {
     boolean isCovered = false;
     for (int number = 0; ; number++) {
       var key = new Key(wallet, alias.key(number));
@@ -69,8 +89,7 @@ final class Aliases {
       if (holder == null) {
         continue;
       }
-      // A holder may stand for later payments too, of which nothing is known.
-      if (holder.isTwinOf(copy, alias)) {
+      if (isInTheWay.test(holder, alias)) {
         holdBack(holder.objection());
       }
       isCovered |= holder.hasTheSameKindsOfIds(copy);

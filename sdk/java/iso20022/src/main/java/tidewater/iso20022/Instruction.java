@@ -31,6 +31,8 @@ record Instruction(
   /** A UETR, or what stands in for one. */
   static final String REFERENCE = UETR.replace("-4", "-[48]");
   static final String ID = "(?s).{1,35}";
+  /** What stands in a field that must have an id, if there is none. */
+  static final String NO_ID = "NOTPROVIDED";
 
   private static final Pattern ANY_UUID = Pattern.compile("(\\p{XDigit}-?){31}\\p{XDigit}");
   private static final Pattern GROUPS = Pattern.compile("(.{8})(.{4})(.{4})(.{4})");
@@ -97,7 +99,7 @@ record Instruction(
   }
 
   static boolean isProvided(String id) {
-    return !id.isEmpty() && !id.equalsIgnoreCase("NOTPROVIDED");
+    return !id.isEmpty() && !id.equalsIgnoreCase(NO_ID);
   }
 
   /** Its amount as {@link Money#toString} spells it, however malformed the rest may be. */
@@ -146,9 +148,9 @@ record Instruction(
             creditorBanks(it).stream(),
             texts(it, "CdtrAcct/Ccy"),
             texts(it, "Dbtr/Nm"),
-            texts(it, "DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id"),
+            numbers(it, "DbtrAcct"),
             texts(it, "Cdtr/Nm"),
-            texts(it, "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"),
+            numbers(it, "CdtrAcct"),
             texts(it, "PmtId/EndToEndId").map(id -> id + dateOf(it)));
     return Stream.concat(terms, details(it).map(Stream::of))
         .map(values -> values.filter(value -> !value.isBlank()).toList())
@@ -231,6 +233,11 @@ record Instruction(
   private static String name(Part it, String role) {
     check(!it.one(role).children().isEmpty(), role + " is empty");
     return it.optional(role + "/Nm", NAME).orElseGet(() -> party(it, role + "/"));
+  }
+
+  /** Every value that may be its {@link #number}, however malformed. */
+  private static Stream<String> numbers(Part it, String account) {
+    return it.has(account + "/Id") ? texts(it, account + "/Id/IBAN", account + "/Id/Othr/Id") : texts(it, account + "/Prxy/Id");
   }
 
   private static String number(Part it, String account) {

@@ -1,6 +1,7 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,19 +39,29 @@ final class Marks implements Batch.Starter<Marks.Owed> {
     this.books = books;
   }
 
-  boolean showARejectedTwinOf(Copy copy) throws IOException, InterruptedException {
-    for (Alias alias : Alias.allOf(copy.ids(), copy.sum())) {
-      for (boolean hasUetr : copy.hasUetr() ? List.of(false) : List.of(false, true)) {
-        for (boolean hasTxId : alias.isTxId() ? List.of(true) : copy.ids().hasTransaction() ? List.of(false) : List.of(false, true)) {
-          if (books.search(alias.mark(hasUetr, hasTxId)).isPresent()) {
-            return true;
-          }
-        }
-      }
+  /** Whether a twin of it has been rejected, or maybe it has been itself. */
+  boolean stopThePaymentOf(Copy copy) throws IOException, InterruptedException {
+    if (isAnyNoted(ofTwins(copy))) {
+      return true;
     }
     for (Reference mark : of(copy).toList()) {
       Optional<Book.Found> found = books.search(mark);
       if (found.isPresent() && books.search(companionOf(mark)).isEmpty() && found.get().await().record().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a twin with other kinds of ids has been rejected. After a loss, that one needs the alias to be told again. */
+  boolean stopTheRejectionOf(Copy copy) throws IOException, InterruptedException {
+    List<Reference> own = of(copy).toList();
+    return isAnyNoted(ofTwins(copy).stream().filter(it -> !own.contains(it)).toList()) && !areNoted(copy);
+  }
+
+  private boolean isAnyNoted(List<Reference> marks) throws IOException, InterruptedException {
+    for (Reference mark : marks) {
+      if (books.search(mark).isPresent()) {
         return true;
       }
     }
@@ -126,6 +137,18 @@ final class Marks implements Batch.Starter<Marks.Owed> {
 
   private static Reference companionOf(Reference mark) {
     return new Reference(Reference.of("gateway companion " + mark.bytes()).bytes());
+  }
+
+  private static List<Reference> ofTwins(Copy copy) {
+    var marks = new ArrayList<Reference>();
+    for (Alias alias : Alias.allOf(copy.ids(), copy.sum())) {
+      for (boolean hasUetr : copy.hasUetr() ? List.of(false) : List.of(false, true)) {
+        for (boolean hasTxId : alias.isTxId() ? List.of(true) : copy.ids().hasTransaction() ? List.of(false) : List.of(false, true)) {
+          marks.add(alias.mark(hasUetr, hasTxId));
+        }
+      }
+    }
+    return marks;
   }
 
   private static Stream<Reference> of(Copy copy) {

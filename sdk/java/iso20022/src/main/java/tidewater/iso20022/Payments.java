@@ -1,6 +1,7 @@
 package tidewater.iso20022;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -232,9 +233,9 @@ final class Payments implements Batch.Starter<Payments.Item> {
       throws NoReceiptException, IOException, InterruptedException {
     Copy copy = item.copy;
     Reference reference = Reference.of(copy.reference());
-    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(copy));
+    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysToPay(copy));
     bank.memos().checkIsSecret();
-    if (marks.showARejectedTwinOf(copy)) {
+    if (marks.stopThePaymentOf(copy)) {
       return Settlement.ended(Status.pending(Refusal.MAY_REPEAT));
     }
     boolean isShown = bank.payer().asks(legs.get(legs.size() - 1).to());
@@ -261,8 +262,11 @@ final class Payments implements Batch.Starter<Payments.Item> {
   private Settlement reject(Item item, String key, Refusal refusal, Instant until, Outbox.Group group)
       throws NoReceiptException, IOException, InterruptedException {
     Reference reference = Reference.of(key);
-    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysFor(item.copy));
+    List<Outbox.Key> others = books.keysBeside(reference, aliases.keysToReject(item.copy));
     bank.memos().checkIsSecret();
+    if (marks.stopTheRejectionOf(item.copy)) {
+      return Settlement.ended(Status.pending(Refusal.MAY_REPEAT));
+    }
     Order note = bank.payer().note(reference, new Rejection(refusal.reason(), item.terms).memo());
     Outbox.Started started = group.add(note, others, it -> bank.payer().signAlone(checked(it, until)));
     return () -> {
@@ -307,16 +311,28 @@ final class Payments implements Batch.Starter<Payments.Item> {
     return switch (answer.kind()) {
       case APPLIED -> judgeByPayment(item, record.orElseThrow());
       case REJECTED, CANCELLED -> judgeByRejection(item, record.orElseThrow());
-      // The loss has taken its aliases away, so a twin may have been paid since.
-      case UNDONE -> alone(own -> rejectAside(item, Refusal.REJECTED_BEFORE, own)).await();
+      case UNDONE -> judgeAfterALoss(item);
       case HELD, CONFLICT -> answer.use().isPaid() ? judgeByOutsider(item, record.orElseThrow()) : judgeByRejection(item, record.orElseThrow());
     };
+  }
+
+  /** The loss has taken its aliases away, so a twin may have been paid since. */
+  private Status judgeAfterALoss(Item item) throws NoReceiptException, IOException, InterruptedException {
+    Optional<String> damage = damageOf(item);
+    if (damage.isPresent() && !marks.areNoted(item.copy)) {
+      return Status.pending(damage.get());
+    }
+    return alone(own -> rejectAside(item, Refusal.REJECTED_BEFORE, own)).await();
   }
 
   /** No difference proves that it is another payment, since any field of a copy may have changed. */
   private Status judgeByPayment(Item item, LogRecord payment) throws NoReceiptException, IOException, InterruptedException {
     Order order = payment.transfer().order();
     if (likeness.isOf(item.copy, order)) {
+      // That does not compare the TxId.
+      if (item.copy.ids().hasTransaction() && Ids.in(Memo.in(order)).filter(it -> !it.transaction().equals(item.copy.ids().transaction())).isPresent()) {
+        guard(item);
+      }
       return Status.settled(payment.receipt());
     }
     boolean hasAnotherSalt = Memo.showsASalt(order) && !bank.memos().hasMade(order);
@@ -337,7 +353,33 @@ final class Payments implements Batch.Starter<Payments.Item> {
     } else if (item.fault == null && bank.rejections().holdsOneOf(item.copy, bank.memos())) {
       return alone(own -> rejectAside(item, Refusal.UETR_IN_USE, own)).await();
     }
+    guard(item);
     return Status.pending(why);
+  }
+
+  /**
+   * A copy under a paid key may have other aliases than the payment. It claims them, or it would be paid once it
+   * lost that key. Its own answer stands without that, so only a lost race is passed on.
+   */
+  private void guard(Item item) throws NoReceiptException.ReferenceInUse, InterruptedException {
+    Copy copy = item.copy;
+    try {
+      List<Outbox.Key> keys = damageOf(item).isEmpty() ? aliases.keysToGuard(copy) : List.of();
+      if (!keys.isEmpty()) {
+        Instant until = notices.give();
+        // The form of its key shows whether the copy has a UETR.
+        var key = Reference.of(Instruction.referenceFrom(Reference.random().bytes().sha256(), copy.hasUetr()));
+        Order note = bank.payer().note(key, copy.ids().after(Bytes.EMPTY));
+        Outbox.Group group = bank.outbox().group();
+        Outbox.Started started = group.add(note, keys, it -> bank.payer().signAlone(checked(it, until)));
+        group.start();
+        started.await();
+      }
+    } catch (NoReceiptException.ReferenceInUse lost) {
+      throw lost;
+    } catch (NoReceiptException | IOException | UncheckedIOException | TidewaterException | CancellationException triedAgainWithItsNextRepeat) {
+      return;
+    }
   }
 
   /** By an earlier release, under a key of its own. That of a note does not show the creditor's bank, but its memo does. */

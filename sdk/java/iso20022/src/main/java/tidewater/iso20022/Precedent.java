@@ -13,7 +13,7 @@ import tidewater.Order;
  * each a TxId. Nobody here can tell whether twins are one debt or two. So the second is neither paid
  * nor rejected.
  *
- * @param memo for a rejection, that which the payment would have had
+ * @param memo for a rejection, that which the payment would have had. For a copy under a paid key, only its {@link Ids}
  */
 record Precedent(String reference, Bytes memo, boolean isPaid, Instant time) {
   static Precedent of(LogRecord record) {
@@ -41,9 +41,18 @@ record Precedent(String reference, Bytes memo, boolean isPaid, Instant time) {
     return !reference.equals(copy.reference()) && !(hasUetr() && copy.hasUetr()) && !bothHaveTxIds;
   }
 
+  /**
+   * Whether it is a twin, or may stand for one: later transactions with its kinds of ids leave the alias to it.
+   * So one whose TxId is its EndToEndId stands for other TxIds, even before a copy that has its key.
+   */
+  boolean standsForATwinOf(Copy copy, Alias shared) {
+    return isTwinOf(copy, shared) || !hasUetr() && hasTxId() && !copy.ids().hasTransaction();
+  }
+
   /** Why its twin must wait, and what the sender can do. */
   String objection() {
-    String named = hasUetr() ? "UETR " + reference : "one without a UETR";
+    boolean isACopy = isPaid && memo.size() == Ids.BYTES;
+    String named = isACopy ? "one whose id is paid" : hasUetr() ? "UETR " + reference : "one without a UETR";
     return isPaid || hasUetr() ? "it may repeat " + named + "; give it the ids that it had, or only new ones" : Refusal.MAY_REPEAT;
   }
 }

@@ -5,6 +5,7 @@ import static tidewater.iso20022.Part.check;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -111,9 +112,14 @@ record Return(
     return idHashes(payment, id);
   }
 
-  /** Whether exactly one of the two has a RtrId. This one may then be a copy that has gained or lost it. */
+  /** For one with another hash of its RtrId: whether either lacks that. This may then be a copy that has gained or lost it. */
   boolean mayBeACopyOf(Note earlier, Proof payment) {
-    return Spelling.plain(id).isEmpty() != idHashes(payment, "").contains(earlier.idHash);
+    var none = Stream.of("", Instruction.NO_ID, Instruction.NO_ID.toLowerCase(Locale.ROOT), "NotProvided");
+    return !hasId() || none.anyMatch(it -> idHashes(payment, it).contains(earlier.idHash));
+  }
+
+  boolean hasId() {
+    return Instruction.isProvided(Spelling.plain(id));
   }
 
   private List<Bytes> idHashes(Proof payment, String id) {

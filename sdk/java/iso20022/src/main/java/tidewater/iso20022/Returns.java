@@ -185,7 +185,7 @@ final class Returns {
     checkIsMeant(it, original);
     check(
         !hasATwin || bank.rejections().holds(note),
-        it.id().isEmpty()
+        !it.hasId()
             ? "it may repeat a return with a RtrId; give it that one or, if it is another return, a new one"
             : "it may repeat a return without a RtrId; leave that out or, if it is another, return it in two parts");
     check(
