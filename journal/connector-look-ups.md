@@ -18,3 +18,18 @@
 A single look-up takes three round trips in place of one. A large call shares them, and is no slower, which we had not expected. The page is slower by [its bound on bytes](bugs/remit-3-a-strangers-holds.md) and by the build, and we did not separate the two.
 
 **A wrong step.** The first version surveyed the group's other wallets before it asked the group wallet's book. A test that counts calls caught that.
+
+## Winning the single look-up back
+
+Timing three calls apart showed where the time went. A free key cost what a paid one did, and a repeat of a paid order, which reads the same record, cost a sixth. So it was the confirmed head, with its f+1 signatures, and not the record.
+
+A look-up now asks the copy at hand first, if that is under 5 s old and has a paid entry for the key. It takes the answer only if that is a payment which has claimed the key. No later entry outranks that, and a repeat has always been answered so. The record is still read and verified, and the same function still chooses. Any other answer waits for a confirmed head.
+
+Medians in ms, on two cores of a shared machine. The figures before are from a busier minute, in which a2ceeff6 took 1.3.
+
+| call | a2ceeff6 | before | after |
+|---|---|---|---|
+| A paid key | 0.8, 0.8, 0.8 | 14.6, 16.0, 14.1 | 1.1, 1.4, 1.1 |
+| A free key | 6.2, 7.5, 6.6 | 12.6, 13.6, 9.6 | 6.7, 7.1, 6.7 |
+
+`a_call_takes_fewer_reads_than_the_group_has_wallets` has its limit of two calls for a look-up again.

@@ -23,4 +23,4 @@ The authority is today's, so a key that was dropped for its dishonesty vouches f
 
 **Test.** `one_key_of_a_group_wallets_policy_makes_no_reference_look_paid`, `one_key_of_a_policy_makes_no_reference_look_paid`, `a_fee_that_the_feed_has_filed_turns_no_cancellation_into_a_payment`, `a_hold_is_not_called_a_payment`, `a_payment_whose_cancellation_came_too_late_is_paid_again_after_a_loss`, and the scenarios of sdk/once.json.
 
-**Cost.** A look-up of a paid key confirms the book's head, and reads its record. See [the timings](../connector-look-ups.md). One of a wallet that the copy lacks also reads the group wallet's settings, once for a whole call. If that wallet needs several keys, or its key has been replaced, such a look-up no longer says `applied`.
+**Cost.** A look-up of a paid key reads its record. See [the timings](../connector-look-ups.md). One of a wallet that the copy lacks also reads the group wallet's settings, once for a whole call. If that wallet needs several keys, or its key has been replaced, such a look-up no longer says `applied`.

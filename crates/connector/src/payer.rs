@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_client::{
     Client, Derived, Final, Meaning, Outbox, OutboxAnswer, OutboxError, Question, Reason, Scope,
-    SignError, Signer, SubmitError, Used, hold_life,
+    Search, SignError, Signer, SubmitError, Used, hold_life,
 };
 use tidewater_protocol::{
     Action, Order, Outcome, Reference, Rejection, Signatory, Timestamp, Transfer, WalletId,
@@ -31,6 +31,8 @@ use crate::{Group, Payment, Status, Store};
 const MAX_OPEN: usize = 65_536;
 /// The most keys that are looked up at once. They share the reads of their records.
 pub(crate) const MAX_SOUGHT: usize = 8192;
+/// How old a book's copy may be that shows a payment to a look-up. One that is in use is renewed sooner.
+const COPY_AGE: Duration = Duration::from_secs(5);
 
 /// What an operator may choose.
 #[derive(Default)]
@@ -591,6 +593,9 @@ impl Payer {
     ) -> Result<Option<Payment>, Failure> {
         loop {
             let epoch = self.prepare(wallet).await?;
+            if let Some(paid) = self.known_payment(wallet, reference).await? {
+                return self.found(&paid, moment).await.map(Some);
+            }
             match self.used(wallet, reference, None, moment).await? {
                 Some(OutboxAnswer::Final(answer)) => {
                     self.keep(wallet, reference, &answer).await?;
@@ -600,6 +605,25 @@ impl Payer {
                 _ => {}
             }
         }
+    }
+
+    /// A payment that has claimed the key, if the copy at hand has one. No later entry changes that answer (O1),
+    /// so the head need not be confirmed again (O3). Its record is read anew.
+    async fn known_payment(
+        &self,
+        wallet: WalletId,
+        reference: Reference,
+    ) -> Result<Option<Final>, OutboxError> {
+        let keeper = self.keeper_of(wallet);
+        let at_hand = self.outbox.book(keeper).search(reference).now_or_never();
+        let is_paid = matches!(at_hand, Some(Ok(Search::Used(entry))) if entry.is_paid());
+        let Some(moment) = Instant::now().checked_sub(COPY_AGE).filter(|_| is_paid) else {
+            return Ok(None);
+        };
+        let found = Box::pin(self.ask(&[keeper], reference, None, moment)).await?;
+        let Some(OutboxAnswer::Final(found)) = found else { return Ok(None) };
+        let claims = matches!(found.used(), Used::Settled(it, _) if it.claims().next().is_some());
+        Ok((found.has_paid() && claims).then_some(found))
     }
 
     /// The answer for the key, from every book that may have it.

@@ -59,10 +59,10 @@ fn a_call_takes_fewer_reads_than_the_group_has_wallets() {
     assert!(reads > 0);
     assert!(reads < WALLETS, "a read for each wallet: {reads}");
 
-    // Each takes three calls: the height, the head and the record.
-    eventually("a look-up of a payment takes fewer than four", || {
+    // The ledger would take three calls for each: the height, the head and the record.
+    eventually("a known payment takes fewer than two", || {
         requests.store(0, Relaxed);
         (0..20).for_each(|_| assert_eq!(connector.call("payments?reference=FIRST", None).0, 200));
-        requests.load(Relaxed) < 80
+        requests.load(Relaxed) < 40
     });
 }
