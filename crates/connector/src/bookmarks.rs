@@ -104,26 +104,38 @@ async fn undone_among(
     Ok(newest_first.first().map(|_| Position(0)))
 }
 
+/// For each accepted loss after so many, the first position that it may have undone.
+fn losses_after(told: u64, client: &Client) -> Vec<Position> {
+    if client.network().committee().configuration().accepted_losses() <= told {
+        return Vec::new();
+    }
+    let epochs = client.network().epochs();
+    let handovers = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+    let losses = handovers.unique_by(|it| it.configuration.accepted_losses());
+    let untold = losses.filter(|it| it.configuration.accepted_losses() > told);
+    untold.map(|it| it.last.first_position).collect()
+}
+
 impl Cursor {
     /// The first position that a loss may have undone, of those since the feed's beginning and its last rewind.
     pub(crate) fn untold_loss(&self, client: &Client) -> Option<Position> {
-        if client.network().committee().configuration().accepted_losses() <= self.losses {
-            return None;
-        }
-        let epochs = client.network().epochs();
-        let handovers = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
-        let losses = handovers.unique_by(|it| it.configuration.accepted_losses());
-        let untold = losses.filter(|it| it.configuration.accepted_losses() > self.losses);
-        untold.map(|it| it.last.first_position).filter(|&it| it >= self.earliest).min()
+        losses_after(self.losses, client).into_iter().filter(|&it| it >= self.earliest).min()
     }
 }
 
 impl Watchlist {
     /// If the log may not lead to where the feed's readers have been: up to which position it surely agrees.
     pub async fn undone_from(&self, client: &Client) -> Result<Option<Position>, FeedError> {
+        let losses = client.network().committee().configuration().accepted_losses();
         let cursor = self.store.cursor().await?;
         let by_bookmarks = self.undone_by_bookmarks(cursor, client).await?;
-        Ok(by_bookmarks.into_iter().chain(cursor.untold_loss(client)).min())
+        let undone = by_bookmarks.into_iter().chain(cursor.untold_loss(client)).min();
+        if undone.is_none() && losses > 0 && self.sidecar.losses().await? < losses {
+            // This reads the wallets that another copy's rewind has taken back.
+            drop(self.cursor().await?);
+            self.sidecar.note_losses(losses).await?;
+        }
+        Ok(undone)
     }
 
     async fn undone_by_bookmarks(
@@ -145,12 +157,22 @@ impl Watchlist {
 
     /// Drops all movements from `position` on. The feed then files that part of the log anew. That
     /// answers for so many accepted `losses`.
-    pub async fn rewind(&self, position: Position, losses: u64) -> sqlx::Result<()> {
+    pub async fn rewind(
+        &self,
+        position: Position,
+        losses: u64,
+        client: &Client,
+    ) -> sqlx::Result<()> {
         // This puts back the wallets that the database lacks, so that they go back too.
         let last = self.cursor().await?.0.rewound;
         let last = self.sidecar.trail(last).await?.rewound;
         let now = Timestamp::from(SystemTime::now()).0.cast_signed();
-        self.store.rewind(position, now.max(last + 1), losses).await?;
+        // A wallet that was added after a loss must not get its earlier credits by another rewind for that.
+        let watched_from = match self.sidecar.losses().await? {
+            0 => Some(position),
+            told => losses_after(told, client).into_iter().min().map(|it| it.max(position)),
+        };
+        self.store.rewind(position, watched_from, now.max(last + 1), losses).await?;
         self.cursor().await.map(drop)
     }
 }
@@ -163,7 +185,14 @@ impl Store {
         rows.iter().map(|it| decode(it.0, &it.1)).collect()
     }
 
-    async fn rewind(&self, position: Position, rewound: i64, losses: u64) -> sqlx::Result<()> {
+    /// Each wallet then counts from `watched_from` at the latest.
+    async fn rewind(
+        &self,
+        position: Position,
+        watched_from: Option<Position>,
+        rewound: i64,
+        losses: u64,
+    ) -> sqlx::Result<()> {
         let (mut change, position) = (self.begin().await?, position.0.cast_signed());
         if !self.is_sqlite {
             query("SET LOCAL statement_timeout = 0").execute(&mut *change).await?;
@@ -175,10 +204,11 @@ impl Store {
         let renumber = query(
             "UPDATE watched SET since = $1, number = $2 + 1 - later.place FROM \
             (SELECT wallet, row_number() OVER () AS place FROM watched WHERE since > $1) AS later \
-            WHERE watched.wallet = later.wallet AND NOT EXISTS (SELECT 1 FROM feed WHERE differs_at = $1)",
+            WHERE watched.wallet = later.wallet AND NOT EXISTS (SELECT 1 FROM feed WHERE differs_at = $3)",
         );
         for statement in [
-            renumber.bind(position).bind(last),
+            renumber.bind(watched_from.map_or(i64::MAX, |it| it.0.cast_signed())).bind(last).bind(position),
+            query("UPDATE unwatched SET since = $1 WHERE since > $1").bind(position),
             query("UPDATE feed SET rewound = $1, differs_at = NULL, acknowledged_from = NULL, losses = $2")
                 .bind(rewound).bind(losses.cast_signed()),
             query("DELETE FROM bookmarks WHERE position > $1").bind(position),

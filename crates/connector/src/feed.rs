@@ -70,6 +70,7 @@ impl Feed<'_> {
             _ = tokio::time::timeout(QUIET, readings.recv_many(&mut ready, PAGES_AHEAD)).await;
             let ready: Vec<_> = ready.into_iter().collect::<Result<_, _>>()?;
             let mut reading = ready.into_iter().reduce(Reading::and).unwrap_or_default();
+            self.watchlist.watch_standing(self.payer).await?;
             self.store.check_halt().await?;
             if let Some((position, call)) =
                 self.watchlist.lost_call(&reading.records, self.payer).await?

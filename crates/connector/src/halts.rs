@@ -24,8 +24,9 @@ pub enum Halt {
     /// when it began to watch one.
     #[error(
         "the feed may lack the first movements of the wallets that /v1/watched/unproven lists. Either one \
-        has moved before it was added to --key, or b1e7e849 has watched it, and may have run through an \
-        accepted loss. Watch those again with a `from`, and take every reader back to that answer's \
+        has moved before it was added to --key or while it was unwatched, or b1e7e849 has watched it, and may \
+        have run through an accepted loss. Watch those again with a `from` before their first movement, such \
+        as the feed's own beginning, and take every reader back to that answer's \
         `after`. If you need none of those movements, post `{{\"wallets\": [], \"acknowledge\": 0}}` to /v1/watched"
     )]
     Unproven,
@@ -86,7 +87,8 @@ impl Store {
     /// Each wallet that [`Halt::Unproven`] is about, with the position from which it is complete.
     pub(crate) async fn unproven(&self) -> sqlx::Result<Vec<(WalletId, Position)>> {
         let select = query_as(
-            "SELECT wallet, since FROM watched WHERE wallet IN (SELECT wallet FROM unproven) ORDER BY number",
+            "SELECT wallet, COALESCE((SELECT until FROM unwatched WHERE wallet = watched.wallet), since) \
+            FROM watched WHERE wallet IN (SELECT wallet FROM unproven) ORDER BY number",
         );
         let rows: Vec<(String, i64)> = select.fetch_all(&self.readers).in_time().await?;
         let parse = |(wallet, since): (String, i64)| {

@@ -28,6 +28,7 @@ mod lag;
 mod lockouts;
 mod memory;
 mod movement;
+mod old_keys;
 mod other_books;
 mod outgoing;
 mod payee;

@@ -76,13 +76,15 @@ pub(crate) struct Extras {
     pub derived: Derived,
     /// Why it cannot be sent. Its key may have been used before that was so.
     pub fault: Option<String>,
+    /// The key with `?` for each letter beyond ASCII, if it has any.
+    pub garbled: Option<String>,
     /// See [`Scope::keeps_key_free`].
     pub keeps_key_free: bool,
 }
 
 /// How an order is sent.
 pub(crate) struct Sending<'a> {
-    scope: &'a Scope,
+    pub scope: &'a Scope,
     /// The epoch for which the search was prepared. No later head is signed.
     epoch: Option<Timestamp>,
     /// The other firms that must accept it.
@@ -94,7 +96,7 @@ pub struct Payer {
     pub(crate) client: Client,
     pub(crate) outbox: Outbox,
     pub(crate) folder: PathBuf,
-    has_horizon: bool,
+    pub(crate) has_horizon: bool,
     pub(crate) exchange: Option<Arc<Exchange>>,
     pub(crate) refunds: Refunds,
     pub(crate) wallets: BTreeMap<WalletId, Arc<Keys>>,
@@ -398,18 +400,14 @@ impl Payer {
     async fn carry_out(
         &self,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
-        Extras { life, sealed, derived, fault, keeps_key_free }: Extras,
+        Extras { life, sealed, derived, mut fault, garbled, keeps_key_free }: Extras,
         began: Instant,
         mut unsigned: Places,
     ) -> Result<Payment, Failure> {
         let mut epoch = self.prepare(wallet).await?;
-        let mut searched = match is_cancellation(&instruction.action, &instruction.memo) {
-            // A copy that a horizon has cut short cannot show that its book lacks the key.
-            true if self.has_horizon => self.others.wallets().filter(|&it| it != wallet).collect(),
-            _ => self.others.holders(wallet, reference, began).await?,
-        };
-        if !searched.is_empty() && self.paid_in_group(reference, Instant::now()).await?.is_some() {
-            searched.clear();
+        let searched = self.searched_for(&instruction, began).await?;
+        if let Some(garbled) = garbled {
+            fault = Box::pin(self.check_spelling(wallet, &garbled, began)).await?.or(fault);
         }
         if life.is_some() {
             Box::pin(self.outbox.ready(&[wallet, self.keeper_of(wallet)])).await?;
@@ -441,6 +439,12 @@ impl Payer {
             match attempt {
                 Err(Failure::NewEpoch) => epoch = self.prepare(wallet).await?,
                 Err(Failure::Refused(refusal)) => {
+                    // The note is a final no, and the refusal may be that of a duplicate.
+                    let books = self.books(wallet);
+                    let recalling = self.recall(&books, (&order, derived), began);
+                    if let Some(answer) = Box::pin(recalling).await? {
+                        break answer;
+                    }
                     let (text, memo) = (order.text.clone(), refusal.to_string().into());
                     let noting =
                         Instruction { wallet, reference, text, action: Action::Note, memo };
@@ -468,6 +472,23 @@ impl Payer {
             Box::pin(circle.tell_of_hold(id)).await?;
         }
         Ok(payment)
+    }
+
+    /// The other wallets whose books may have the instruction's key.
+    async fn searched_for(
+        &self,
+        &Instruction { wallet, reference, ref action, ref memo, .. }: &Instruction,
+        began: Instant,
+    ) -> Result<Vec<WalletId>, Failure> {
+        let mut searched = match is_cancellation(action, memo) {
+            // A copy that a horizon has cut short cannot show that its book lacks the key.
+            true if self.has_horizon => self.others.wallets().filter(|&it| it != wallet).collect(),
+            _ => self.others.holders(wallet, reference, began).await?,
+        };
+        if !searched.is_empty() && self.paid_in_group(reference, Instant::now()).await?.is_some() {
+            searched.clear();
+        }
+        Ok(searched)
     }
 
     /// Pays the order if it is valid.
@@ -501,7 +522,7 @@ impl Payer {
         Ok(found.filter(|it| matches!(it, OutboxAnswer::Final(it) if has_taken_effect(it))))
     }
 
-    async fn ask(
+    pub(crate) async fn ask(
         &self,
         books: &[WalletId],
         reference: Reference,

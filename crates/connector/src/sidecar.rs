@@ -135,6 +135,24 @@ impl Sidecar {
         replace.execute(&self.files[0]).await.map(drop)
     }
 
+    /// For how many accepted losses its watched wallets have been taken back already, or need not be.
+    pub async fn losses(&self) -> sqlx::Result<u64> {
+        let mut most = None::<i64>;
+        for file in &self.files {
+            let select = query_scalar("SELECT count FROM losses WHERE network = $1");
+            most = most.max(select.bind(&self.network).fetch_optional(file).await?);
+        }
+        Ok(most.unwrap_or(0).cast_unsigned())
+    }
+
+    pub async fn note_losses(&self, count: u64) -> sqlx::Result<()> {
+        for file in &self.files {
+            let replace = query("REPLACE INTO losses VALUES ($1, $2)");
+            replace.bind(&self.network).bind(count.cast_signed()).execute(file).await?;
+        }
+        Ok(())
+    }
+
     /// Since the database's last rewind, or a later one that it has lost.
     pub async fn trail(&self, rewound: i64) -> sqlx::Result<Trail> {
         let mut rows = BTreeSet::<(i64, i64, Vec<u8>)>::new();

@@ -18,3 +18,6 @@ CREATE TABLE IF NOT EXISTS learned (wallet TEXT PRIMARY KEY, position BIGINT NOT
 
 -- Whether the validators have let this copy read the log without a member's pass, when it last asked.
 CREATE TABLE IF NOT EXISTS log_access (only_row BIGINT PRIMARY KEY, is_allowed BOOLEAN NOT NULL) WITHOUT ROWID;
+
+-- The watched wallets count from positions of the log that has so many accepted losses.
+CREATE TABLE IF NOT EXISTS losses (network TEXT PRIMARY KEY, count BIGINT NOT NULL) WITHOUT ROWID;

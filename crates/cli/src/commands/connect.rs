@@ -303,7 +303,7 @@ async fn rewind(
     let sound =
         watchlist.undone_from(client).await?.context("the log has all that the feed has filed")?;
     ensure!(position == sound, "the feed must go back to position {sound}, and not to {position}");
-    watchlist.rewind(position, losses).await?;
+    watchlist.rewind(position, losses, client).await?;
     let text = format!("The feed goes on from position {position}.");
     output.show(&json!({ "next_position": position.0 }), text)?;
     Ok(Ending::Success)

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::connector::{Connector, amounts_of};
-use crate::feed::{NOTARY, pay, refusal, shell, watching};
+use crate::feed::{NOTARY, network_that_can_accept_a_loss, pay, refusal, rewind, shell, watching};
 use crate::harness::{BOB, Folder, eventually};
 use crate::postgres::Postgres;
 
@@ -137,4 +137,98 @@ fn an_expired_hold_that_is_filed_late_is_released() {
     let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 1 });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
     eventually("that is released too", || is_released("EARLY"));
+}
+
+#[track_caller]
+fn wait_for_a_stop_for_carol(folder: &Folder, connector: &Connector) -> u64 {
+    eventually("it has stopped", || {
+        connector.call("movements", None).1.to_string().contains("watched/unproven")
+    });
+    let listed = connector.call("watched/unproven", None).1[0].take();
+    assert_eq!(listed["wallet"], json!(folder.wallet(CAROL).id()));
+    listed["complete_from"].as_u64().unwrap()
+}
+
+fn watch_carol(folder: &Folder, connector: &Connector, from: u64) {
+    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": from });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+}
+
+#[test]
+fn a_from_that_leaves_the_gap_does_not_end_the_stop() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    after_a_credit_to(&folder, CAROL, "");
+    let connector = with_carol(&folder, "");
+    watch_carol(&folder, &connector, wait_for_a_stop_for_carol(&folder, &connector));
+    wait_for_a_stop(&connector, "watched/unproven");
+    watch_carol(&folder, &connector, 1);
+    wait_for(&connector, &["5.00", "1.00"]);
+}
+
+#[test]
+fn a_restore_under_a_running_connector_does_not_end_the_stop() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let (_localnet, url) = (folder.localnet(1), &postgres.url);
+    after_a_credit_to(&folder, CAROL, &format!("--database {url}"));
+    shell(&folder, &format!("pg_dump -Fc -f backup {url}"));
+    let connector = with_carol(&folder, &format!("--database {url}"));
+    wait_for_a_stop_for_carol(&folder, &connector);
+    shell(&folder, &format!("pg_restore --clean --if-exists -1 -d {url} backup"));
+    wait_for_a_stop_for_carol(&folder, &connector);
+}
+
+#[test]
+fn a_wallet_that_is_added_to_a_lost_database_is_not_filed_behind_the_readers() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    after_a_credit_to(&folder, CAROL, "");
+    shell(&folder, "rm connector.db*");
+    let connector = with_carol(&folder, "--from 1");
+    assert_eq!(wait_for_a_stop_for_carol(&folder, &connector), 3);
+    watch_carol(&folder, &connector, 1);
+    wait_for(&connector, &["5.00", "1.00"]);
+}
+
+#[test]
+fn a_wallet_that_has_moved_while_it_was_unwatched_stops_the_feed_when_it_is_back() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with("--private --validators 1");
+    wait_for(&with_carol(&folder, "--from 1"), &[]);
+    after_a_credit_to(&folder, CAROL, &format!("--unwatch {}", folder.wallet(CAROL).id()));
+    let connector = with_carol(&folder, "");
+    assert_eq!(wait_for_a_stop_for_carol(&folder, &connector), 3);
+    watch_carol(&folder, &connector, 1);
+    wait_for(&connector, &["5.00", "1.00"]);
+}
+
+#[test]
+fn a_second_rewind_for_a_loss_files_nothing_from_before_a_later_wallet_was_added() {
+    let folder = Folder::new();
+    let (localnet, accept_loss) = network_that_can_accept_a_loss(&folder);
+    let connector = Connector::start(&folder, &format!("--key {BOB}"));
+    pay(&folder, BOB, "2");
+    wait_for(&connector, &["25.00", "2.00"]);
+    let _localnet = accept_loss(localnet);
+    rewind(&folder, &connector);
+    pay(&folder, CAROL, "5");
+    pay(&folder, BOB, "1");
+    wait_for(&connector, &["25.00", "1.00"]);
+    drop(connector);
+    let connector = with_carol(&folder, "");
+    let acknowledge = |connector: &Connector| {
+        wait_for_a_stop_for_carol(&folder, connector);
+        let body = json!({ "wallets": [], "acknowledge": 0 });
+        assert_eq!(connector.call("watched", Some(body)).0, 200);
+    };
+    acknowledge(&connector);
+    pay(&folder, CAROL, "7");
+    wait_for(&connector, &["25.00", "1.00", "7.00"]);
+    drop(connector);
+    shell(&folder, "rm connector.db*");
+    let connector = with_carol(&folder, "");
+    eventually("it asks for a rewind", || connector.status().1.to_string().contains("--rewind-to"));
+    rewind(&folder, &connector);
+    acknowledge(&connector);
+    wait_for(&connector, &["25.00", "1.00", "7.00"]);
 }

@@ -110,7 +110,7 @@ async fn watch(
     let Json(Wallets { wallets, from, acknowledge }) = body?;
     let from = from.map(Position);
     let since = match wallets.is_empty() {
-        true => feed.watchlist.watch(&[], from).await?,
+        true => feed.watchlist.watch(&[], from, &feed.payer).await?,
         false => feed.watchlist.watch_with_note(wallets, from, &feed.payer).await?,
     };
     if let Some(position) = acknowledge {

@@ -179,5 +179,6 @@ async fn end(
 ) -> Result<Json<Payment>, Problem> {
     let wallet = payer.wallet(signer).map_err(Problem::invalid)?;
     let memo = hold.record.transfer.memo().into();
-    answer(payer.start(key.instruction(wallet, action, memo)).await.await)
+    let (instruction, extras) = key.instruction(wallet, action, memo, Extras::default());
+    answer(payer.start_with(instruction, extras, Instant::now()).await.await)
 }

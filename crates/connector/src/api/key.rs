@@ -7,6 +7,7 @@ use utoipa::IntoParams;
 
 use super::{Problem, parse_reference};
 use crate::Instruction;
+use crate::payer::Extras;
 
 /// How a percent-encoded header begins (RFC 8187).
 pub(super) const ENCODED: &str = "UTF-8''";
@@ -24,15 +25,29 @@ pub(super) struct Key {
     pub reference: Reference,
     #[param(ignore)]
     text: Vec<u8>,
+    #[param(ignore)]
+    garbled: Option<String>,
 }
 
 impl Key {
     pub fn parse(text: &str) -> Result<Self, Problem> {
-        Ok(Self { reference: parse_reference(text)?, text: Reference::text_to_carry(text).into() })
+        let garbled = (!text.is_ascii()).then(|| text.replace(|it: char| !it.is_ascii(), "?"));
+        Ok(Self {
+            reference: parse_reference(text)?,
+            text: Reference::text_to_carry(text).into(),
+            garbled,
+        })
     }
 
-    pub fn instruction(self, wallet: WalletId, action: Action, memo: Vec<u8>) -> Instruction {
-        Instruction { wallet, reference: self.reference, text: self.text, action, memo }
+    pub fn instruction(
+        self,
+        wallet: WalletId,
+        action: Action,
+        memo: Vec<u8>,
+        extras: Extras,
+    ) -> (Instruction, Extras) {
+        let Self { reference, text, garbled } = self;
+        (Instruction { wallet, reference, text, action, memo }, Extras { garbled, ..extras })
     }
 
     pub fn of(headers: &HeaderMap) -> Result<Self, Problem> {
@@ -60,7 +75,9 @@ fn text_in(header: &[u8]) -> Result<String, String> {
     let text = str::from_utf8(header).map_err(|_| fault("is not UTF-8"))?;
     if text.contains(DOUBTFUL) {
         return Err(fault(
-            "has a question mark, a comma or a quote, which an HTTP library may have put there",
+            "has a question mark, a comma or a quote, which an HTTP library may have put there. An \
+            earlier release has taken such a header, so look its text up before you repeat a call. Leave \
+            out quotes that are not part of the reference",
         ));
     }
     let Some(encoded) = without_prefix(text) else { return Ok(text.into()) };

@@ -127,7 +127,7 @@ impl NewPayment {
         let words =
             place.into_iter().chain(tags.words()).chain(Some(memo).filter(|it| !it.is_empty()));
         let memo = payee.iter().fold(Vec::from_iter(words).join(" "), |text, it| it.0.memo(text));
-        Ok((key.instruction(wallet, action(legs), memo.into()), extras))
+        Ok(key.instruction(wallet, action(legs), memo.into(), extras))
     }
 }
 
@@ -274,8 +274,8 @@ async fn cancel(
 ) -> Result<Json<Payment>, Problem> {
     let (key, wallet) =
         (Key::of(&headers)?, payer.canceller(body?.from).map_err(Problem::invalid)?);
-    let note = key.instruction(wallet, Action::Note, CANCELLED.into());
-    answer(payer.start(note).await.await)
+    let (note, extras) = key.instruction(wallet, Action::Note, CANCELLED.into(), Extras::default());
+    answer(payer.start_with(note, extras, Instant::now()).await.await)
 }
 
 #[derive(Serialize)]

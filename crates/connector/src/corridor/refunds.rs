@@ -118,6 +118,12 @@ impl Payer {
         began: std::time::Instant,
     ) -> Result<OutboxAnswer, Failure> {
         let credit = self.credit(original, &order.action).await?;
+        // Its own earlier payment would count against it.
+        let books =
+            Vec::from_iter([credit.wallet, self.keeper_of(credit.wallet)].into_iter().dedup());
+        if let Some(answer) = self.recall(&books, (order, sending.scope.derived), began).await? {
+            return Ok(answer);
+        }
         let turns = || self.refunds.turns.lock().expect("nothing panics with it");
         let turn = turns().entry(original).or_default().clone();
         let paying = async {
