@@ -13,3 +13,5 @@ So the next winner's stay is 128 s, then an hour, then a day. In a rolling resta
 - If a leader that had announced its stop did not count as deposed, every lying leader would announce one.
 
 **Test.** `l3_a_planned_stop_soon_after_an_election_costs_no_round` is expected to fail.
+
+A check of clients' records under faults met it again, as witness-5: after a leader's crash, the next leader's planned stop failed a round in three runs of three.
