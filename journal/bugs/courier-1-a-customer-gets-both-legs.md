@@ -10,4 +10,4 @@
 
 **Test.** `a_customer_gets_neither_its_banks_fee_nor_what_that_has_paid_itself`, and all small cases in `payee.rs`.
 
-**Cost.** A repeat of such a payment from before the upgrade has another memo. It gets 422 with the first order's status. A program that pays one customer in several legs must use one.
+**Cost.** A payment from an earlier release [names no leg](sluice-6-an-old-payers-customer-is-lost.md). A program that pays one customer in several legs must use one.

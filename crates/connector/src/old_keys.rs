@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tidewater_client::{Derived, OutboxAnswer};
+use tidewater_client::{Derived, OutboxAnswer, Used};
 use tidewater_protocol::{Action, Order, Reference, WalletId};
 
 use crate::payment::CANCELLED;
@@ -26,6 +26,26 @@ impl Payer {
             return Ok(None);
         }
         Ok(self.ask(books, key, Some((order, derived)), moment).await?)
+    }
+
+    /// Settles a doubt by the memo that an earlier release has made of the same call.
+    pub(crate) async fn as_earlier(
+        &self,
+        wallet: WalletId,
+        (order, derived): (&Order, Derived),
+        earlier_memo: Option<Vec<u8>>,
+        answer: OutboxAnswer,
+    ) -> Result<OutboxAnswer, Failure> {
+        let OutboxAnswer::Doubt(Used::Settled(first, _)) = &answer else { return Ok(answer) };
+        // If the first order has today's memo, the doubt is about its wallets.
+        let Some(memo) = earlier_memo.filter(|_| first.memo() != order.memo) else {
+            return Ok(answer);
+        };
+        let asking = async {
+            let earlier = Order { memo, ..order.clone() };
+            self.used(wallet, order.reference, Some((&earlier, derived)), Instant::now()).await
+        };
+        Box::pin(asking).await?.ok_or(Failure::NewEpoch)
     }
 
     /// Why a free key cannot be used, if an earlier call may have had it with `?` for its letters beyond ASCII.

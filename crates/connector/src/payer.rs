@@ -76,6 +76,8 @@ pub(crate) struct Extras {
     pub derived: Derived,
     /// Why it cannot be sent. Its key may have been used before that was so.
     pub fault: Option<String>,
+    /// The memo that an earlier release has made of the same call, if that differs.
+    pub earlier_memo: Option<Vec<u8>>,
     /// The key with `?` for each letter beyond ASCII, if it has any.
     pub garbled: Option<String>,
     /// See [`Scope::keeps_key_free`].
@@ -400,7 +402,7 @@ impl Payer {
     async fn carry_out(
         &self,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
-        Extras { life, sealed, derived, mut fault, garbled, keeps_key_free }: Extras,
+        Extras { life, sealed, derived, mut fault, garbled, earlier_memo, keeps_key_free }: Extras,
         began: Instant,
         mut unsigned: Places,
     ) -> Result<Payment, Failure> {
@@ -409,14 +411,7 @@ impl Payer {
         if let Some(garbled) = garbled {
             fault = Box::pin(self.check_spelling(wallet, &garbled, began)).await?.or(fault);
         }
-        if life.is_some() {
-            Box::pin(self.outbox.ready(&[wallet, self.keeper_of(wallet)])).await?;
-            self.client.confirmed_now().await.map_err(OutboxError::from)?;
-        }
-        let mut order = self.order(instruction).await;
-        if let (Action::Hold { terms }, Some(life)) = (&mut order.action, life) {
-            terms.expiry = hold_life::expiry(self.client.now_for_holds().await, life);
-        }
+        let mut order = self.order_with_life(instruction, life).await?;
         let parties = self.parties((wallet, &order.action, &order.memo), sealed);
         let circle = fault.map_or(parties, Err).map(|(circle, signers)| {
             order.signers.extend(signers);
@@ -424,6 +419,9 @@ impl Payer {
         });
         let group =
             self.named_group().map(|it| Signatory { wallet: it.0, key: it.1.quickest().id() });
+        // No conflict may be kept before the first order has been compared with the earlier memo too.
+        let (surely_derived, derived) =
+            (derived, Derived { memo: derived.memo || earlier_memo.is_some(), ..derived });
         let (scope, mut note) = (Scope { searched, group, derived, keeps_key_free }, None);
         let answer = loop {
             let mut sending = Sending { scope: &scope, epoch, circle: None };
@@ -465,6 +463,8 @@ impl Payer {
                 answer => break answer?,
             }
         };
+        let answer =
+            self.as_earlier(wallet, (&order, surely_derived), earlier_memo, answer).await?;
         let payment = self.tell(wallet, &order, answer).await?;
         if let (Status::Applied, Some(id), Action::Hold { .. }, Ok(Some(circle))) =
             (payment.status, payment.id, &order.action, circle)
@@ -472,6 +472,22 @@ impl Payer {
             Box::pin(circle.tell_of_hold(id)).await?;
         }
         Ok(payment)
+    }
+
+    async fn order_with_life(
+        &self,
+        instruction @ Instruction { wallet, .. }: Instruction,
+        life: Option<Duration>,
+    ) -> Result<Order, Failure> {
+        if life.is_some() {
+            Box::pin(self.outbox.ready(&[wallet, self.keeper_of(wallet)])).await?;
+            self.client.confirmed_now().await.map_err(OutboxError::from)?;
+        }
+        let mut order = self.order(instruction).await;
+        if let (Action::Hold { terms }, Some(life)) = (&mut order.action, life) {
+            terms.expiry = hold_life::expiry(self.client.now_for_holds().await, life);
+        }
+        Ok(order)
     }
 
     /// The other wallets whose books may have the instruction's key.
@@ -648,7 +664,7 @@ impl Payer {
     }
 
     /// The answer for the key, from every book that may have it.
-    async fn used(
+    pub(crate) async fn used(
         &self,
         wallet: WalletId,
         reference: Reference,

@@ -304,7 +304,6 @@ fn an_unlisted_bic_gets_no_final_answer_and_its_key_can_still_be_looked_up() {
     corridor.assert_pesos(17_050);
 }
 
-/// The bank refuses what it takes for a duplicate, while an order that it has signed is on its way.
 #[test]
 fn a_repeat_is_told_of_its_payment_after_the_directory_or_the_secret_has_changed() {
     let corridor = Corridor::new();
@@ -328,6 +327,7 @@ fn a_repeat_is_told_of_its_payment_after_the_directory_or_the_secret_has_changed
     assert_eq!(corridor.pay(US, "PAID", remittance()), paid);
 }
 
+/// The bank refuses what it takes for a duplicate, while an order that it has signed is on its way.
 #[test]
 fn a_refusal_that_comes_after_the_payment_does_not_hide_it() {
     let corridor = Corridor::new();

@@ -122,12 +122,15 @@ impl NewPayment {
         let refund = refund_of.map(|it| (it, reason.unwrap_or_default()));
         let tags = Tags { refund, details: extras.sealed.as_ref().map(Sealed::hash) };
         let place = Vec::from_iter(payee.iter().flat_map(|it| words_for(&legs, it.1)));
+        let memo_with = |place: &[String]| {
+            let words = place.iter().cloned().chain(tags.words());
+            let words = Vec::from_iter(words.chain(Some(memo.clone()).filter(|it| !it.is_empty())));
+            Vec::from(payee.iter().fold(words.join(" "), |text, it| it.0.memo(text)))
+        };
         // An earlier release has written no leg's number.
-        extras.derived.memo |= place.len() > 1;
-        let words =
-            place.into_iter().chain(tags.words()).chain(Some(memo).filter(|it| !it.is_empty()));
-        let memo = payee.iter().fold(Vec::from_iter(words).join(" "), |text, it| it.0.memo(text));
-        Ok(key.instruction(wallet, action(legs), memo.into(), extras))
+        extras.earlier_memo = (place.len() > 1).then(|| memo_with(&place[..1]));
+        let memo = memo_with(&place);
+        Ok(key.instruction(wallet, action(legs), memo, extras))
     }
 }
 

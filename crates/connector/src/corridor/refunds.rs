@@ -5,7 +5,8 @@
 //! The ISO 20022 gateway numbers its returns by the same keys.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Instant;
 
 use futures_util::future::try_join_all;
 use itertools::Itertools;
@@ -24,6 +25,8 @@ use crate::{Failure, Payer};
 /// Whom the holder of each number has refunded, and how much, as far as that has been read.
 type Amounts = HashMap<Position, Refund>;
 
+type Line = tokio::sync::Mutex<()>;
+
 #[derive(Clone, Copy)]
 struct Refund {
     to: WalletId,
@@ -34,6 +37,8 @@ struct Refund {
 pub(crate) struct Refunds {
     /// Those of one payment take turns. That only spares them the races that all but one would lose.
     turns: Mutex<HashMap<TransferId, Arc<tokio::sync::Mutex<Amounts>>>>,
+    /// One of a call's refunds from a wallet waits for a place at a time, so that other calls get their turns.
+    lines: Mutex<HashMap<(WalletId, Instant), Weak<Line>>>,
     /// A read for each would exceed a validator's limits.
     originals: Grouped<TransferId, Resolution>,
 }
@@ -43,8 +48,20 @@ impl Refunds {
         let look_up = async |client: Client, ids: Vec<_>| client.lookup_all(&ids).await;
         Self {
             turns: Mutex::default(),
+            lines: Mutex::default(),
             originals: Grouped::new(move |it| look_up(client.clone(), it)),
         }
+    }
+
+    /// That of the call which `began` then.
+    fn line(&self, wallet: WalletId, began: Instant) -> Arc<Line> {
+        let mut lines = self.lines.lock().expect("nothing panics with it");
+        lines.get(&(wallet, began)).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let line = Arc::default();
+            lines.retain(|_, it| it.strong_count() > 0);
+            lines.insert((wallet, began), Arc::downgrade(&line));
+            line
+        })
     }
 }
 
@@ -115,7 +132,7 @@ impl Payer {
         original: TransferId,
         order: &Order,
         sending: &Sending<'_>,
-        began: std::time::Instant,
+        began: Instant,
     ) -> Result<OutboxAnswer, Failure> {
         let credit = self.credit(original, &order.action).await?;
         // Its own earlier payment would count against it.
@@ -136,7 +153,11 @@ impl Payer {
                 } else if !credit.has_room(&earlier, credit.refund_by(&order.action.legs())) {
                     return Err(Failure::Refused(Refusal { code: Code("AM09".into()), by: None }));
                 }
-                let places = self.places(credit.wallet, &order.action, began).await;
+                let places = {
+                    let line = self.refunds.line(credit.wallet, began);
+                    let _first = line.lock().await;
+                    self.places(credit.wallet, &order.action, began).await
+                };
                 match self
                     .pay(&Order { claims: vec![claim], ..order.clone() }, sending, places)
                     .await?
