@@ -10,4 +10,4 @@
 
 **Test.** `CopiesTest.aPaidCopyWithAnotherTxIdIsNotPaidAgainWithoutItsUetr`.
 
-**Cost.** One note for each new `TxId`. An exact repeat makes none, and reads no more.
+**Cost.** One note for each new `TxId`, 64 at a time. On four cores of a shared machine, one run each: 5,000 payments took 3.5 s, their exact repeat 3.7 s, a repeat with new `TxId`s 29.5 s, and that one again 7.7 s.
