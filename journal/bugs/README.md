@@ -818,6 +818,15 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [remit-7: with `--horizon`, a payment is refunded twice](remit-7-a-horizon-and-refunds.md)
 - [remit-8: the travel rule's details go to a web proxy](remit-8-details-go-to-a-web-proxy.md)
 - [remit-9: a dead member's pass hides the wallet's own](remit-9-a-dead-pass.md)
+- [sluice-1: the advised encoding paid a reference again](sluice-1-the-advised-encoding-paid-again.md)
+- [sluice-2: a second rewind for one loss filed credits that the bank had booked](sluice-2-an-old-loss-filed-booked-credits.md)
+- [sluice-3: a wallet that came back to `--key` had a gap](sluice-3-a-wallet-that-came-back-had-a-gap.md)
+- [sluice-4: the stop for a new wallet ended although nothing was filed](sluice-4-any-from-ended-the-stop.md)
+- [sluice-5: a batch to a listed firm swamps the group wallet's signer](sluice-5-remittances-swamp-the-group-signer.md): **open**
+- [sluice-6: an old payer's payment with a fee names no customer, and its repeat got 422](sluice-6-an-old-payers-customer-is-lost.md): **open**
+- [sluice-7: a single payment waited for a whole batch of refunds](sluice-7-a-batch-of-refunds-held-up-the-rest.md)
+- [sluice-8: a wallet that was added at a restore was filed behind the readers](sluice-8-a-wallet-that-was-added-at-a-restore.md)
+- [sluice-9: with a horizon, a paid refund was told `rejected`, or paid again](sluice-9-a-paid-refund-was-told-am09.md)
 
 ## The ISO 20022 gateway
 
@@ -896,6 +905,13 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [swift-8: a late payment by a gateway of 0ee91255 had no twin](swift-8-an-old-gateways-late-payment.md)
 - [swift-9: a loss and a respelling undid `AM05`](swift-9-a-loss-undoes-am05.md): **open**
 - [swift-10: an outage was waited out for each transaction](swift-10-an-outage-for-each-transaction.md)
+- [mirror-1: a replaced TxId rejected a paid debt](mirror-1-a-replaced-txid-rejected-a-paid-debt.md)
+- [mirror-2: an undone key rejected a damaged copy](mirror-2-an-undone-key-rejected-a-damaged-copy.md)
+- [mirror-3: another proxy was called paid](mirror-3-another-proxy-was-called-paid.md)
+- [mirror-4: a return was paid again as NOTPROVIDED](mirror-4-notprovided-returned-again.md)
+- [mirror-5: a rejection became pending after a loss](mirror-5-a-rejection-became-pending-after-a-loss.md): **open**
+- [mirror-6: a paid copy with a new TxId was paid again](mirror-6-a-paid-copy-with-a-new-txid-was-paid-again.md)
+- [mirror-7: a doubted copy was paid without its UETR](mirror-7-a-doubted-copy-was-paid-without-its-uetr.md)
 
 ## Limits that stood in for a fix
 
