@@ -13,3 +13,13 @@ A rewind from a folder without that file still lowers them, so the specification
 **Test.** `a_second_rewind_for_a_loss_files_nothing_from_before_a_later_wallet_was_added`.
 
 **Cost.** One more table in that file.
+
+## The rule that replaced it
+
+A rewind from another folder still filed the 5,000.00. So the count is gone. A rewind now takes wallets back only to the furthest bookmark that still holds, of the database or of a copy's trail. The feed can have come there only before the loss or after its rewind, so an earlier beginning is sound. A copy that stops leaves the end of its trail in the database, for a rewind that runs elsewhere. This also covers losses that have no count, and replaces the exception for one that the recheck has found.
+
+Bookmarks thin out with age. So, by reading, a rewind can reach back beyond the beginning of a wallet that was added shortly before that loss. The bank is told to take back all that it has booked from there on.
+
+**Test.** `a_later_wallet_keeps_its_beginning_through_a_rewind_from_another_folder_or_after_a_restore`.
+
+**Cost.** The table `trail_ends` in place of the other, and a read and a write each second while the feed is stopped.

@@ -11,3 +11,5 @@
 **Test.** `a_wallet_that_is_added_to_a_lost_database_is_not_filed_behind_the_readers`.
 
 **Cost.** Such a start may stop the feed once.
+
+**Not covered (sluice-10).** If `watched-….db` is restored or lost too, nothing shows how far readers have come. A survey up to the present would close that, but would also stop for every wallet that is funded while the connector is down. `a_wallet_that_is_added_at_a_restore_of_the_whole_machine_stops_the_feed` is marked for it.

@@ -104,38 +104,31 @@ async fn undone_among(
     Ok(newest_first.first().map(|_| Position(0)))
 }
 
-/// For each accepted loss after so many, the first position that it may have undone.
-fn losses_after(told: u64, client: &Client) -> Vec<Position> {
-    if client.network().committee().configuration().accepted_losses() <= told {
-        return Vec::new();
-    }
-    let epochs = client.network().epochs();
-    let handovers = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
-    let losses = handovers.unique_by(|it| it.configuration.accepted_losses());
-    let untold = losses.filter(|it| it.configuration.accepted_losses() > told);
-    untold.map(|it| it.last.first_position).collect()
+async fn newest_sound(client: &Client, newest_first: &[Bookmark]) -> Result<Position, ReadError> {
+    let end = newest_first.first().map_or(Position(0), |it| it.position);
+    Ok(undone_among(client, newest_first).await?.unwrap_or(end))
 }
 
 impl Cursor {
     /// The first position that a loss may have undone, of those since the feed's beginning and its last rewind.
     pub(crate) fn untold_loss(&self, client: &Client) -> Option<Position> {
-        losses_after(self.losses, client).into_iter().filter(|&it| it >= self.earliest).min()
+        if client.network().committee().configuration().accepted_losses() <= self.losses {
+            return None;
+        }
+        let epochs = client.network().epochs();
+        let handovers = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement);
+        let losses = handovers.unique_by(|it| it.configuration.accepted_losses());
+        let untold = losses.filter(|it| it.configuration.accepted_losses() > self.losses);
+        untold.map(|it| it.last.first_position).filter(|&it| it >= self.earliest).min()
     }
 }
 
 impl Watchlist {
     /// If the log may not lead to where the feed's readers have been: up to which position it surely agrees.
     pub async fn undone_from(&self, client: &Client) -> Result<Option<Position>, FeedError> {
-        let losses = client.network().committee().configuration().accepted_losses();
         let cursor = self.store.cursor().await?;
         let by_bookmarks = self.undone_by_bookmarks(cursor, client).await?;
-        let undone = by_bookmarks.into_iter().chain(cursor.untold_loss(client)).min();
-        if undone.is_none() && losses > 0 && self.sidecar.losses().await? < losses {
-            // This reads the wallets that another copy's rewind has taken back.
-            drop(self.cursor().await?);
-            self.sidecar.note_losses(losses).await?;
-        }
-        Ok(undone)
+        Ok(by_bookmarks.into_iter().chain(cursor.untold_loss(client)).min())
     }
 
     async fn undone_by_bookmarks(
@@ -155,6 +148,37 @@ impl Watchlist {
         Ok(undone_among(client, &trail).await?.or(cursor.differs_at))
     }
 
+    /// Leaves the end of this copy's trail for a rewind, which may run in another folder.
+    pub(crate) async fn share_trail(&self, client: &Client) -> Result<(), FeedError> {
+        let trail = self.sidecar.trail(self.store.cursor().await?.rewound).await?;
+        let Some(&end) = trail.newest_first.first() else { return Ok(()) };
+        let Some((_, position, block)) = row(None, end) else { return Ok(()) };
+        if holds(client, end).await? {
+            let insert = query(
+                "INSERT INTO trail_ends VALUES ($1, $2) \
+                ON CONFLICT (position) DO UPDATE SET block = excluded.block",
+            );
+            self.store.write(insert.bind(position).bind(block)).await?;
+        }
+        Ok(())
+    }
+
+    /// The furthest that the feed is known to have come in the present log. A wallet that counts from
+    /// no later has lost nothing, since the feed came there before any loss, or after its rewind.
+    async fn sound_until(
+        &self,
+        trail: &[Bookmark],
+        client: &Client,
+    ) -> Result<Position, FeedError> {
+        let shared = newest_sound(client, &self.store.trail_ends().await?).await?;
+        let filed = match undone_among(client, trail).await? {
+            // The database may have begun after the loss, without this copy's wallets.
+            Some(position) => return Ok(position.max(shared)),
+            None => newest_sound(client, &self.store.bookmarks().await?).await?,
+        };
+        Ok(trail.first().map_or(filed, |it| it.position.max(filed)).max(shared))
+    }
+
     /// Drops all movements from `position` on. The feed then files that part of the log anew. That
     /// answers for so many accepted `losses`.
     pub async fn rewind(
@@ -162,34 +186,40 @@ impl Watchlist {
         position: Position,
         losses: u64,
         client: &Client,
-    ) -> sqlx::Result<()> {
+    ) -> Result<(), FeedError> {
         // This puts back the wallets that the database lacks, so that they go back too.
         let last = self.cursor().await?.0.rewound;
-        let last = self.sidecar.trail(last).await?.rewound;
+        let trail = self.sidecar.trail(last).await?;
+        let sound = self.sound_until(&trail.newest_first, client).await?.max(position);
         let now = Timestamp::from(SystemTime::now()).0.cast_signed();
-        // A wallet that was added after a loss must not get its earlier credits by another rewind for that.
-        let watched_from = match self.sidecar.losses().await? {
-            0 => Some(position),
-            told => losses_after(told, client).into_iter().min().map(|it| it.max(position)),
-        };
-        self.store.rewind(position, watched_from, now.max(last + 1), losses).await?;
-        self.cursor().await.map(drop)
+        self.store.rewind(position, sound, now.max(trail.rewound + 1), losses).await?;
+        Ok(self.cursor().await.map(drop)?)
     }
 }
 
 impl Store {
     async fn bookmarks(&self) -> sqlx::Result<Vec<Bookmark>> {
-        let select =
-            query_as("SELECT position, block FROM bookmarks GROUP BY slot ORDER BY position DESC");
-        let rows: Vec<(i64, Vec<u8>)> = select.fetch_all(&self.readers).in_time().await?;
+        self.marks("SELECT position, block FROM bookmarks GROUP BY slot ORDER BY position DESC")
+            .await
+    }
+
+    async fn trail_ends(&self) -> sqlx::Result<Vec<Bookmark>> {
+        self.marks(
+            "SELECT position, block FROM trail_ends GROUP BY position ORDER BY position DESC",
+        )
+        .await
+    }
+
+    async fn marks(&self, select: &'static str) -> sqlx::Result<Vec<Bookmark>> {
+        let rows: Vec<(i64, Vec<u8>)> = query_as(select).fetch_all(&self.readers).in_time().await?;
         rows.iter().map(|it| decode(it.0, &it.1)).collect()
     }
 
-    /// Each wallet then counts from `watched_from` at the latest.
+    /// No wallet then counts from later than `sound`.
     async fn rewind(
         &self,
         position: Position,
-        watched_from: Option<Position>,
+        sound: Position,
         rewound: i64,
         losses: u64,
     ) -> sqlx::Result<()> {
@@ -199,16 +229,14 @@ impl Store {
         }
         let (_, last) = take_numbers(&mut change, i64::from(u32::MAX)).await?;
         go_back(&mut change, position).await?;
-        // New numbers make every copy read these rows again. A loss that the recheck has found is old, and
-        // the wallets that were watched since must not get their earlier credits.
+        // New numbers make every copy read these rows again.
         let renumber = query(
             "UPDATE watched SET since = $1, number = $2 + 1 - later.place FROM \
             (SELECT wallet, row_number() OVER () AS place FROM watched WHERE since > $1) AS later \
-            WHERE watched.wallet = later.wallet AND NOT EXISTS (SELECT 1 FROM feed WHERE differs_at = $3)",
+            WHERE watched.wallet = later.wallet",
         );
         for statement in [
-            renumber.bind(watched_from.map_or(i64::MAX, |it| it.0.cast_signed())).bind(last).bind(position),
-            query("UPDATE unwatched SET since = $1 WHERE since > $1").bind(position),
+            renumber.bind(sound.0.cast_signed()).bind(last),
             query("UPDATE feed SET rewound = $1, differs_at = NULL, acknowledged_from = NULL, losses = $2")
                 .bind(rewound).bind(losses.cast_signed()),
             query("DELETE FROM bookmarks WHERE position > $1").bind(position),

@@ -117,7 +117,7 @@ impl Watchlist {
         let new = Vec::from_iter(wallets.iter().copied().filter(|it| !known.has(it)));
         drop(known);
         if payer.keepers().is_empty() && new.is_empty() {
-            return self.watch(&wallets, from, payer).await;
+            return Ok(self.watch(&wallets, from).await?);
         }
         self.check_readable(&new, &payer.client).await?;
         self.note_call(new_call_id(), wallets, from, payer).await
@@ -135,7 +135,7 @@ impl Watchlist {
             return Err(error);
         }
         wallets.push(id);
-        let call = Call { id, since: self.watch(&wallets, from, payer).await? };
+        let call = Call { id, since: self.watch(&wallets, from).await? };
         let identity = self.store.identity().await?;
         for signer in signers {
             let memo = identity.memo(call, signer);

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 use tidewater_client::{LogRecord, ReadError};
@@ -65,12 +65,17 @@ impl Feed<'_> {
         self.compare_with_the_log().await?;
         self.store.date_secret(&self.payer.client).await?;
         let (mut readings, mut watched) = (self.readings_from(end), None);
+        let mut last_survey = None::<(Instant, i64)>;
         loop {
             let mut ready = Vec::new();
             _ = tokio::time::timeout(QUIET, readings.recv_many(&mut ready, PAGES_AHEAD)).await;
             let ready: Vec<_> = ready.into_iter().collect::<Result<_, _>>()?;
             let mut reading = ready.into_iter().reduce(Reading::and).unwrap_or_default();
-            self.watchlist.watch_standing(self.payer).await?;
+            let last_watched = self.watchlist.cursor().await?.0.last_watched;
+            if last_survey.is_none_or(|it| it.0.elapsed() >= QUIET || it.1 != last_watched) {
+                self.watchlist.survey(self.payer).await?;
+                last_survey = Some((Instant::now(), last_watched));
+            }
             self.store.check_halt().await?;
             if let Some((position, call)) =
                 self.watchlist.lost_call(&reading.records, self.payer).await?
@@ -109,7 +114,12 @@ impl Feed<'_> {
     async fn compare_with_the_log(&self) -> Result<bool, FeedError> {
         match self.watchlist.undone_from(&self.payer.client).await {
             Ok(None) => self.condition.note_agreement(),
-            Ok(Some(position)) => return Err(FeedError::Undone(position)),
+            Ok(Some(position)) => {
+                if let Err(error) = self.watchlist.share_trail(&self.payer.client).await {
+                    tracing::warn!(%error, "cannot note how far this copy has come just now");
+                }
+                return Err(FeedError::Undone(position));
+            }
             Err(error @ FeedError::Log(_)) => {
                 self.condition.note_failure(&error);
                 return self
@@ -182,7 +192,9 @@ impl Feed<'_> {
                 MovementRow::all_in(it, &committee, &directory, is_watched)
             };
             let entries: Vec<_> = unfiled.flat_map_iter(rows_of).map(Encoded::from).collect();
+            let left_out = self.watchlist.left_out_of(reading, cursor.next_position, &watched);
             drop(watched);
+            self.watchlist.note_left_out(&left_out).await?;
             let has_movements = !entries.is_empty();
             if self.store.file(cursor, end, entries).await? {
                 if has_movements {

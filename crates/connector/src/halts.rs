@@ -20,13 +20,13 @@ pub enum Halt {
         calls. Then take every reader back to that answer's `after`"
     )]
     LostCall(Position),
-    /// A wallet of the connector's own has moved before it was watched, or an earlier release did not note
-    /// when it began to watch one.
+    /// A wallet of the connector's own has moved before it was watched, or one was left out for a while, or an
+    /// earlier release did not note when it began to watch one.
     #[error(
-        "the feed may lack the first movements of the wallets that /v1/watched/unproven lists. Either one \
-        has moved before it was added to --key or while it was unwatched, or b1e7e849 has watched it, and may \
-        have run through an accepted loss. Watch those again with a `from` before their first movement, such \
-        as the feed's own beginning, and take every reader back to that answer's \
+        "the feed may lack movements of the wallets that /v1/watched/unproven lists. Either one \
+        has moved before it was added to --key or during --unwatch, or b1e7e849 has watched it, and may have run through an \
+        accepted loss. Watch those again with a `from` before what is missing, such as their `missing_from`, \
+        and take every reader back to that answer's \
         `after`. If you need none of those movements, post `{{\"wallets\": [], \"acknowledge\": 0}}` to /v1/watched"
     )]
     Unproven,
@@ -87,8 +87,7 @@ impl Store {
     /// Each wallet that [`Halt::Unproven`] is about, with the position from which it is complete.
     pub(crate) async fn unproven(&self) -> sqlx::Result<Vec<(WalletId, Position)>> {
         let select = query_as(
-            "SELECT wallet, COALESCE((SELECT until FROM unwatched WHERE wallet = watched.wallet), since) \
-            FROM watched WHERE wallet IN (SELECT wallet FROM unproven) ORDER BY number",
+            "SELECT wallet, since FROM watched WHERE wallet IN (SELECT wallet FROM unproven) ORDER BY number",
         );
         let rows: Vec<(String, i64)> = select.fetch_all(&self.readers).in_time().await?;
         let parse = |(wallet, since): (String, i64)| {

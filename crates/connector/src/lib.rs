@@ -44,6 +44,7 @@ mod source;
 mod stamps;
 mod standing;
 mod store;
+mod surveys;
 mod told;
 mod vouching;
 mod watched;

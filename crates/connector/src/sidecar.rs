@@ -10,6 +10,7 @@ use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, WalletId};
 
 use crate::database::InTime;
+use crate::surveys::{Stretches, decode_stretches};
 use crate::{Store, bookmarks};
 
 pub(crate) struct Sidecar {
@@ -104,6 +105,31 @@ impl Sidecar {
         Ok(false)
     }
 
+    pub async fn add_left_out(&self, stretches: &Stretches) -> sqlx::Result<()> {
+        for file in &self.files {
+            for (wallet, [since, until]) in stretches {
+                let widen = query(
+                    "INSERT INTO left_out VALUES ($1, $2, $3) \
+                ON CONFLICT DO UPDATE SET since = min(since, $2), until = max(until, $3)",
+                );
+                let widen = widen.bind(wallet.to_string()).bind(since.0.cast_signed());
+                widen.bind(until.0.cast_signed()).execute(file).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The parts from `position` on of the stretches that the feed has passed without a wallet.
+    pub async fn left_out_beyond(&self, position: Position) -> sqlx::Result<Stretches> {
+        let mut rows = Vec::new();
+        for file in &self.files {
+            let select =
+                query_as("SELECT wallet, max(since, $1), until FROM left_out WHERE until > $1");
+            rows.extend(select.bind(position.0.cast_signed()).fetch_all(file).await?);
+        }
+        decode_stretches(rows)
+    }
+
     /// The lowest position at which the feed is known to have stood.
     pub async fn earliest(&self) -> sqlx::Result<Option<Position>> {
         let mut all = Vec::<i64>::new();
@@ -133,24 +159,6 @@ impl Sidecar {
     pub async fn note_log_access(&self, is_allowed: bool) -> sqlx::Result<()> {
         let replace = query("REPLACE INTO log_access VALUES (1, $1)").bind(is_allowed);
         replace.execute(&self.files[0]).await.map(drop)
-    }
-
-    /// For how many accepted losses its watched wallets have been taken back already, or need not be.
-    pub async fn losses(&self) -> sqlx::Result<u64> {
-        let mut most = None::<i64>;
-        for file in &self.files {
-            let select = query_scalar("SELECT count FROM losses WHERE network = $1");
-            most = most.max(select.bind(&self.network).fetch_optional(file).await?);
-        }
-        Ok(most.unwrap_or(0).cast_unsigned())
-    }
-
-    pub async fn note_losses(&self, count: u64) -> sqlx::Result<()> {
-        for file in &self.files {
-            let replace = query("REPLACE INTO losses VALUES ($1, $2)");
-            replace.bind(&self.network).bind(count.cast_signed()).execute(file).await?;
-        }
-        Ok(())
     }
 
     /// Since the database's last rewind, or a later one that it has lost.

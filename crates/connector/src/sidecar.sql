@@ -19,5 +19,5 @@ CREATE TABLE IF NOT EXISTS learned (wallet TEXT PRIMARY KEY, position BIGINT NOT
 -- Whether the validators have let this copy read the log without a member's pass, when it last asked.
 CREATE TABLE IF NOT EXISTS log_access (only_row BIGINT PRIMARY KEY, is_allowed BOOLEAN NOT NULL) WITHOUT ROWID;
 
--- The watched wallets count from positions of the log that has so many accepted losses.
-CREATE TABLE IF NOT EXISTS losses (network TEXT PRIMARY KEY, count BIGINT NOT NULL) WITHOUT ROWID;
+-- The feed has passed positions in this stretch without the wallet, for `--unwatch`.
+CREATE TABLE IF NOT EXISTS left_out (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL, until BIGINT NOT NULL) WITHOUT ROWID;

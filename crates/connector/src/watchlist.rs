@@ -1,20 +1,19 @@
 //! Which wallets are watched. A database that was restored cannot know what it has lost, so each copy
 //! also keeps them in its sidecar, and puts back those that are missing before it files anything.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
 
 use tidewater_protocol::{Position, WalletId};
 use tokio::sync::{Mutex, MutexGuard};
 
+use crate::Store;
 use crate::sidecar::Sidecar;
 use crate::standing::Standing;
 use crate::store::Cursor;
 use crate::watched::Watch;
-use crate::{CallError, Payer, Store};
 
 /// Each wallet, with the first position at which its movements are filed.
 type Watches = HashMap<WalletId, Position>;
@@ -26,8 +25,6 @@ pub struct Watchlist {
     /// Where the feed begins, or once did.
     pub(crate) first: Position,
     pub(crate) standing: Mutex<Standing>,
-    /// Those of them whose keys the connector has.
-    pub(crate) own: OnceLock<HashSet<WalletId>>,
     /// Whether those have yet to be watched and checked.
     pub(crate) is_taking_up: AtomicBool,
     /// Those that the feed goes on without, where it may not read the log.
@@ -88,7 +85,6 @@ impl Watchlist {
             first,
             unwatched,
             standing: Mutex::default(),
-            own: OnceLock::new(),
             is_taking_up: false.into(),
             known: Mutex::default(),
         };
@@ -101,26 +97,19 @@ impl Watchlist {
         &self,
         wallets: &[WalletId],
         from: Option<Position>,
-        payer: &Payer,
-    ) -> Result<Position, CallError> {
+    ) -> sqlx::Result<Position> {
         let (wallets, earlier) =
             (wallets.iter().copied().collect(), |it| from.unwrap_or(it).min(it));
-        let lacking = match from {
-            Some(from) => self.still_unproven(&wallets, from, payer).await?,
-            None => Vec::new(),
-        };
         let furthest = self.store.cursor().await?.furthest();
         let reached = self.store.watch(&wallets, false, |_, reached| earlier(reached)).await?;
         let since = earlier(reached);
         if from.is_some() {
             self.store.note_rereading(since).await?;
-            self.store.note_proven(&(&wallets - &HashSet::from_iter(lacking))).await?;
         }
         let watches = wallets.into_iter().map(|it| (it, since));
         let mut known = self.known.lock().await;
         self.remember_beginning(&mut known, since).await?;
-        self.remember(&mut known, watches, Some(furthest.max(reached))).await?;
-        Ok(since)
+        self.remember(&mut known, watches, Some(furthest.max(reached))).await.map(|()| since)
     }
 
     /// The database's cursor, and the wallets to file from there.
@@ -137,11 +126,6 @@ impl Watchlist {
             }
             let wallets = known.unseen.keys().copied().collect();
             let is_late = self.sidecar.knew_before(&wallets, cursor.furthest()).await?;
-            // The database has also lost what the survey of such a wallet has found.
-            let is_own = |it| self.own.get().is_some_and(|own| own.contains(it));
-            if known.unseen.iter().any(|it| is_own(it.0) && Some(*it.1) > known.beginning) {
-                self.is_taking_up.store(true, SeqCst);
-            }
             self.store.watch(&wallets, is_late, |it, _| known.unseen[it]).await?;
             // A row that is there already gets no new number, so all must be read again.
             known.newest = None;

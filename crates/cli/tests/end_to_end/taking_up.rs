@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::connector::{Connector, amounts_of};
+use crate::connector::{Connector, TOKEN, amounts_of};
 use crate::feed::{NOTARY, network_that_can_accept_a_loss, pay, refusal, rewind, shell, watching};
 use crate::harness::{BOB, Folder, eventually};
 use crate::postgres::Postgres;
@@ -47,7 +47,7 @@ fn a_wallet_that_has_moved_before_it_was_added_stops_the_feed_until_it_is_watche
     pay(&folder, CAROL, "7");
     let (connector, carol) = (with_carol(&folder, &database), folder.wallet(CAROL).id());
     wait_for_a_stop(&connector, "watched/unproven");
-    let unproven = json!([{ "wallet": carol, "complete_from": 3 }]);
+    let unproven = json!([{ "wallet": carol, "complete_from": 3, "missing_from": 1 }]);
     assert_eq!(connector.call("watched/unproven", None).1, unproven);
     assert_eq!(connector.call("watched", Some(json!({ "wallets": [carol], "from": 1 }))).0, 200);
     wait_for(&connector, &["5.00", "1.00", "7.00"]);
@@ -231,4 +231,187 @@ fn a_second_rewind_for_a_loss_files_nothing_from_before_a_later_wallet_was_added
     rewind(&folder, &connector);
     acknowledge(&connector);
     wait_for(&connector, &["25.00", "1.00", "7.00"]);
+}
+
+/// Follows the advice of a feed that stops for new wallets, or for a loss, until it has these credits.
+#[track_caller]
+fn acknowledge_and_rewind(
+    folder: &Folder,
+    connector: &Connector,
+    options: &str,
+    last: &str,
+) -> Vec<String> {
+    let credits = || connector.call("movements", None).1["movements"].as_array().cloned();
+    eventually("the feed has the last credit", || {
+        connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 })));
+        let status = connector.call("status", None).1.to_string();
+        if let Some(advice) = status.split('`').find(|it| it.starts_with("--rewind-to")) {
+            folder.run(&format!("connect --api-token {TOKEN} {options} {advice}"));
+        }
+        credits().is_some_and(|it| it.last().is_some_and(|it| it["amount"] == last))
+    });
+    credits().unwrap().iter().map(|it| it["amount"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn a_later_wallet_keeps_its_beginning_through_a_rewind_from_another_folder_or_after_a_restore() {
+    let folder = Folder::new();
+    let (localnet, lose) = network_that_can_accept_a_loss(&folder);
+    let connector = Connector::start(&folder, &format!("--key {BOB}"));
+    pay(&folder, BOB, "9");
+    wait_for(&connector, &["25.00", "9.00"]);
+    shell(
+        &folder,
+        "python3 -c \"from sqlite3 import *; connect('connector.db').backup(connect('backup'))\"",
+    );
+    let _localnet = lose(localnet);
+    rewind(&folder, &connector);
+    pay(&folder, CAROL, "5");
+    pay(&folder, BOB, "1");
+    wait_for(&connector, &["25.00", "1.00"]);
+    drop(connector);
+    let start =
+        |last, options| acknowledge_and_rewind(&folder, &with_carol(&folder, ""), options, last);
+    pay(&folder, CAROL, "7");
+    let mut credits = vec!["25.00", "1.00", "7.00"];
+    assert_eq!(start("7.00", ""), credits);
+    for (step, amount, options) in
+        [("", "2.00", "--handovers elsewhere/handovers"), ("cp backup connector.db", "3.00", "")]
+    {
+        shell(&folder, &format!("rm connector.db*; {step}"));
+        pay(&folder, CAROL, amount);
+        credits.push(amount);
+        assert_eq!(start(amount, options), credits);
+    }
+}
+
+/// These files are put back to before Carol's credit, and she is added at the next start.
+fn a_wallet_is_added_at_a_restore(files: &str) {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    Connector::start(&folder, &format!("--from 1 --key {BOB}")).wait_for_status(200);
+    shell(&folder, &format!("tar -cf backup {files}"));
+    after_a_credit_to(&folder, CAROL, "");
+    shell(&folder, &format!("rm -r {files}; tar -xf backup"));
+    let connector = with_carol(&folder, "");
+    let is_listed = || connector.call("watched/unproven", None).1[0].is_object();
+    eventually("it has surveyed her", || is_listed() || connector.call("status", None).0 == 200);
+    assert!(is_listed(), "readers are not told");
+    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 1 });
+    assert_eq!(connector.call("watched", Some(body)).1["after"], 16);
+    wait_for(&connector, &["5.00", "1.00"]);
+}
+
+#[test]
+fn a_wallet_that_is_added_at_a_restore_stops_the_feed_if_readers_have_passed_its_credit() {
+    a_wallet_is_added_at_a_restore("connector.db*");
+}
+
+#[test]
+fn a_wallet_that_is_added_at_a_restore_of_the_whole_machine_stops_the_feed() {
+    tidewater_testkit::expect_failure("sluice-10", "readers are not told", || {
+        a_wallet_is_added_at_a_restore("connector.db* localnet/watched-*");
+    });
+}
+
+#[test]
+fn a_from_that_leaves_a_movement_out_does_not_end_the_stop() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    pay(&folder, BOB, "2");
+    let first = Connector::start(&folder, &format!("--from 1 --key {BOB}"));
+    pay(&folder, CAROL, "5");
+    pay(&folder, BOB, "1");
+    wait_for(&first, &["2.00", "1.00"]);
+    drop(first);
+    let (connector, carol) = (with_carol(&folder, ""), folder.wallet(CAROL).id());
+    wait_for_a_stop(&connector, "watched/unproven");
+    let watch = |from| connector.call("watched", Some(json!({ "wallets": [carol], "from": from })));
+    for from in [4, 3] {
+        assert_eq!(watch(from).0, 200);
+        wait_for_a_stop(&connector, "watched/unproven");
+    }
+    assert_eq!(watch(2).0, 200);
+    wait_for(&connector, &["2.00", "5.00", "1.00"]);
+}
+
+#[test]
+fn a_stop_that_a_running_connectors_database_has_lost_comes_back() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let (_localnet, database) = (folder.localnet(1), format!("--database {}", postgres.url));
+    after_a_credit_to(&folder, CAROL, &database);
+    let connector = with_carol(&folder, &database);
+    wait_for_a_stop(&connector, "watched/unproven");
+    postgres.ask("DELETE FROM unproven; DELETE FROM surveyed");
+    eventually("it has stopped again", || {
+        connector.call("watched/unproven", None).1[0].is_object()
+    });
+    wait_for_a_stop(&connector, "watched/unproven");
+}
+
+#[test]
+fn a_wallet_that_comes_back_stops_the_feed_only_if_it_has_moved_meanwhile() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let _localnet = folder.localnet_with("--private --validators 1");
+    let carol = folder.wallet(CAROL).id();
+    let databases = ["--from 1".into(), format!("--from 1 --database {}", postgres.url)];
+    let all_with_carol = || databases.each_ref().map(|it| with_carol(&folder, it));
+    let all_without = || {
+        let options = |it| format!("--key {BOB} --unwatch {carol} {it}");
+        databases.each_ref().map(|it| Connector::start(&folder, &options(it)))
+    };
+    pay(&folder, CAROL, "1");
+    all_with_carol().iter().for_each(|it| wait_for(it, &["1.00"]));
+    pay(&folder, BOB, "2");
+    all_without().iter().for_each(|it| wait_for(it, &["1.00", "2.00"]));
+    pay(&folder, CAROL, "3");
+    all_with_carol().iter().for_each(|it| wait_for(it, &["1.00", "2.00", "3.00"]));
+    pay(&folder, CAROL, "4");
+    pay(&folder, BOB, "5");
+    all_without().iter().for_each(|it| wait_for(it, &["1.00", "2.00", "3.00", "5.00"]));
+    for connector in all_with_carol() {
+        wait_for_a_stop(&connector, "watched/unproven");
+        let unproven = json!([{ "wallet": carol, "complete_from": 6, "missing_from": 4 }]);
+        assert_eq!(connector.call("watched/unproven", None).1, unproven);
+        assert_eq!(
+            connector.call("watched", Some(json!({ "wallets": [carol], "from": 4 }))).0,
+            200
+        );
+        wait_for(&connector, &["1.00", "2.00", "3.00", "4.00", "5.00"]);
+    }
+}
+
+/// Carol's credit of 5.00 at position 1 is left out. After this command she is back, and the feed has stopped.
+fn back_after_a_gap(folder: &Folder, command: &str) -> Connector {
+    with_carol(folder, "--from 1").wait_for_status(200);
+    after_a_credit_to(folder, CAROL, &format!("--unwatch {}", folder.wallet(CAROL).id()));
+    shell(folder, command);
+    let connector = with_carol(folder, "--from 1");
+    wait_for_a_stop(&connector, "watched/unproven");
+    connector
+}
+
+#[test]
+fn a_wallet_that_comes_back_to_a_new_database_stops_the_feed() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with("--private --validators 1");
+    let connector = back_after_a_gap(&folder, "rm connector.db*");
+    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 1 });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+    wait_for(&connector, &["5.00", "1.00"]);
+}
+
+#[test]
+fn an_acknowledged_gap_is_never_filed() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with("--private --validators 1");
+    let connector = back_after_a_gap(&folder, "true");
+    let body = json!({ "wallets": [folder.wallet(BOB).id()], "from": 1, "acknowledge": 0 });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+    pay(&folder, BOB, "2");
+    let credits = || connector.movements("");
+    eventually("it has gone on", || amounts_of(&credits()).ends_with(&["2.00".into()]));
+    tidewater_testkit::expect_failure("sluice-11", "the gap is filed", || {
+        assert!(amounts_of(&credits()) == ["1.00", "2.00"], "the gap is filed");
+    });
 }

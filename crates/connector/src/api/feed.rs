@@ -109,10 +109,14 @@ async fn watch(
 ) -> Result<Json<Progress>, Problem> {
     let Json(Wallets { wallets, from, acknowledge }) = body?;
     let from = from.map(Position);
+    let again = from.map(|_| wallets.iter().copied().collect());
     let since = match wallets.is_empty() {
-        true => feed.watchlist.watch(&[], from, &feed.payer).await?,
+        true => feed.watchlist.watch(&[], from).await?,
         false => feed.watchlist.watch_with_note(wallets, from, &feed.payer).await?,
     };
+    if let Some(wallets) = again {
+        feed.watchlist.prove(wallets, since, &feed.payer).await?;
+    }
     if let Some(position) = acknowledge {
         feed.store.acknowledge(Position(position), &feed.payer.client).await?;
     }
@@ -125,19 +129,28 @@ struct Unproven {
     wallet: WalletId,
     /// The position from which its movements are complete.
     complete_from: u64,
+    /// A `from` that is early enough. It is left out where only you can tell.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    missing_from: Option<u64>,
 }
 
 /// List the wallets for which the feed has stopped, since it may lack their earlier movements.
 #[utoipa::path(
     get, path = "/v1/watched/unproven", tag = "feed",
     responses(
-        (status = OK, description = "Those that you have not watched again", body = Vec<Unproven>),
+        (status = OK, description = "Those that you have not watched again from early enough", body = Vec<Unproven>),
         (status = "default", description = "The call failed", body = Problem),
     ),
 )]
 async fn unproven(State(feed): State<FeedState>) -> Result<Json<Vec<Unproven>>, Problem> {
-    let all = feed.store.unproven().await?.into_iter();
-    Ok(Json(all.map(|(wallet, it)| Unproven { wallet, complete_from: it.0 }).collect()))
+    let (all, missing) = (feed.store.unproven().await?, feed.store.missing().await?);
+    let describe = |(wallet, since): (WalletId, Position)| {
+        let stretch = missing.get(&wallet);
+        let complete_from = stretch.map_or(since, |it| it[1].max(since)).0;
+        Unproven { wallet, complete_from, missing_from: stretch.map(|it| it[0].0) }
+    };
+    Ok(Json(all.into_iter().map(describe).collect()))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -5,12 +5,18 @@ CREATE TABLE IF NOT EXISTS surveyed (wallet TEXT PRIMARY KEY);
 -- Restoring a backup from before this step leaves the table behind.
 DELETE FROM surveyed;
 
--- The wallets whose movements --unwatch has left out from `since` on. `until` is set once they are a --key again.
-CREATE TABLE IF NOT EXISTS unwatched (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL, until BIGINT);
-DELETE FROM unwatched;
-
 -- How often the feed has gone back. Whoever has read its movements before that may lack some.
 ALTER TABLE feed ADD COLUMN returns BIGINT NOT NULL DEFAULT 0;
 
 -- How many losses the members had accepted when the feed was last rewound.
 ALTER TABLE feed ADD COLUMN losses BIGINT NOT NULL DEFAULT 0;
+
+-- How far copies had come in the log, by their own files, when they stopped for a loss.
+CREATE TABLE IF NOT EXISTS trail_ends (position BIGINT PRIMARY KEY, block BYTEA NOT NULL);
+
+-- For a wallet in `unproven`: a survey has found that it may have moved in this stretch, which was not filed.
+CREATE TABLE IF NOT EXISTS missing (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL, until BIGINT NOT NULL);
+DELETE FROM missing;
+
+-- The stretch that the feed has passed without a wallet of `--unwatch`, until that is back and surveyed.
+CREATE TABLE IF NOT EXISTS left_out (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL, until BIGINT NOT NULL);
