@@ -23,7 +23,7 @@ Most had one of three causes:
 **Wrong guesses.**
 
 - We first kept the signer's last vote in the mark's file. But the steps for a lost handover delete that file. An old test then failed: a left-out member's second lost handover was dated after the new loss block, and the true members took it, since a handover's signatures do not name the one before. The time now has a file of its own, and a greeting also refuses a handover that counts fewer losses.
-- We first ended an acceptance at a handover that counts a loss and is dated after it, or at the second such handover. We took an error there for harmless. Within half an hour a test had halted a bare quorum with one fast clock ([wreck-2](bugs/wreck-2-an-acceptance-outlived-its-loss-block.md)), and lost payments with two earlier losses ([wreck-4](bugs/wreck-4-an-earlier-loss-ended-an-acceptance.md)). The mark decides now. It can still err if the kept log ends with the very block of an earlier loss, whose handover is lost.
+- We first ended an acceptance at a handover that counts a loss and is dated after it, or at the second such handover. We took an error there for harmless. Within half an hour a test had halted a bare quorum with one fast clock ([wreck-2](bugs/wreck-2-an-acceptance-outlived-its-loss-block.md)), and lost payments with two earlier losses ([wreck-4](bugs/wreck-4-an-earlier-loss-ended-an-acceptance.md)). The mark decides now. It erred when the kept log ended with the very block of an earlier loss, whose handover was lost ([ebb-1](bugs/ebb-1-a-kept-loss-block-ended-an-acceptance.md)). And it leaves a member without a pledge waiting ([ebb-2](bugs/ebb-2-a-member-misses-the-loss-block.md)).
 - We wanted to delete the rules for an epoch that goes on after a loss. Networks below version 6 still need them, and so do folders in which an earlier release has accepted a loss. They stay. We deleted the bar on claims, and had to put it back for those folders.
 
 **Costs,** on a shared machine with four validators.

@@ -23,3 +23,5 @@ The three SDKs' verifiers skipped it too, and blamed the signature. They now com
 Comparing first also stops a void receipt of the lost epoch from passing under the true chain, where both epochs have the same keys.
 
 A client that learned the handover before it was lost cannot judge a file that has no handovers of its own: that looks like a forgery with retired keys. The steps for a lost handover delete its file.
+
+**Left, also with the loss block.** A member that is cut off gives receipts until its lease ends, for up to 7 s, although the others may have undone them by then. `h11_a_member_that_has_just_been_cut_off_gives_no_void_receipt` shows that, and is marked as expected to fail.

@@ -119,7 +119,9 @@ impl Desk {
             allowed.push((marks.get(network), message));
         }
         marks.sync()?;
-        voted_in.into_iter().for_each(|epoch| marks.on_ordinary_vote(epoch));
+        if let Some(epoch) = voted_in {
+            marks.on_ordinary_vote(network, epoch, self.network.is_some());
+        }
         drop(marks);
         let (key, voters) =
             (key.map(|it| it.into_signer(ValidatorIndex(0))), self.keys.read().voters());

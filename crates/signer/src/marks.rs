@@ -170,11 +170,17 @@ impl Marks {
 
     /// Notes that such a vote is synced. An acceptance can outlast its epoch, and only that vote
     /// shows that it has ended (S14).
-    pub(crate) fn on_ordinary_vote(&mut self, epoch: Epoch) {
-        if self.voted_in.replace(epoch) != Some(epoch)
-            && let Ok(Some(record)) = self.left_out.read()
+    ///
+    /// The record names no network. So the others' marks must be beyond it too, unless this one `is_named`.
+    pub(crate) fn on_ordinary_vote(&mut self, network: NetworkId, epoch: Epoch, is_named: bool) {
+        if self.voted_in.replace(epoch) == Some(epoch) {
+            return;
+        }
+        // This shows a later acceptance that the network has gone on after its last loss block.
+        self.time.note_exactly(network, self.get(network).voted_until());
+        if let Ok(Some(record)) = self.left_out.read()
             && record.epoch < epoch
-            && Some(record.epoch) < self.synced.lowest_epoch()
+            && (is_named || Some(record.epoch) < self.synced.lowest_epoch())
             && let Err(error) = self.left_out.remove()
         {
             tracing::warn!(%error, "cannot remove the record of a loss whose epoch has ended");

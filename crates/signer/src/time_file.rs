@@ -29,7 +29,13 @@ impl TimeFile {
     }
 
     pub(crate) fn note(&mut self, network: NetworkId, time: Timestamp) {
-        if time.since(self.get(network).unwrap_or_default()) < STEP {
+        if time.since(self.get(network).unwrap_or_default()) >= STEP {
+            self.note_exactly(network, time);
+        }
+    }
+
+    pub(crate) fn note_exactly(&mut self, network: NetworkId, time: Timestamp) {
+        if Some(time) <= self.get(network) {
             return;
         }
         self.stored = Some((network, time));

@@ -201,7 +201,8 @@ impl Identity {
 
     /// Ends the acceptance if it has had its loss block. Call it before anything is signed in a new epoch.
     pub(crate) fn on_handovers(&self, epochs: &Epochs, mark: &Mark) -> Result<(), FileError> {
-        let has_ended = self.loss.as_ref().is_some_and(|it| it.has_had_loss_block(epochs, mark));
+        let open = self.loss.as_ref().zip(*self.voted_until.lock());
+        let has_ended = open.is_some_and(|(it, until)| it.has_had_loss_block(epochs, mark, until));
         if has_ended { self.end_acceptance() } else { Ok(()) }
     }
 

@@ -307,12 +307,21 @@ impl AcceptedLoss {
 
     /// Whether a loss block has ended an epoch in which `mark` has pledged since this acceptance. Its
     /// roll call was complete then. A handover that a backup has brought follows no such pledge.
-    pub(crate) fn has_had_loss_block(&self, epochs: &Epochs, mark: &Mark) -> bool {
+    ///
+    /// An earlier loss's block may be the last that was kept. The signer had then `voted_until` beyond
+    /// it, and it is dated before the acceptance. One wrong clock or signer gives only one of those signs.
+    pub(crate) fn has_had_loss_block(
+        &self,
+        epochs: &Epochs,
+        mark: &Mark,
+        voted_until: Timestamp,
+    ) -> bool {
         let Some((accepted_in, later)) = self.place_in(epochs) else { return false };
         let before = std::iter::once(accepted_in).chain(later.iter().map(|it| &it.configuration));
         let ends_it = |(next, former): (&&Handover, &Configuration)| {
             next.epoch == mark.epoch.next()
                 && next.configuration.accepted_losses() > former.accepted_losses()
+                && (voted_until <= next.last.timestamp || self.precedes(next.last.date()))
         };
         mark.loss.is_none()
             && !mark.is_blank_since(mark.anchor)

@@ -197,3 +197,54 @@ fn a_slot_keeps_its_format() {
         "666804c60b98d3b69cd4bc073de844fca0fedabe6adf3a8fa4da9a18c82f3f8e"
     );
 }
+
+/// Signs a vote for an ordinary block of epoch 1, which has this timestamp.
+fn vote_in_epoch_1(desk: &Desk, caller: LinkKey, timestamp: Timestamp) {
+    let root = Vote::root(&TestNetwork::new(1).committee);
+    let block =
+        |height| BlockRef { round: Round(5), height: Height(height), digest: BlockDigest([6; 32]) };
+    let vote = |height| Vote { block: block(height), closes_round: false, timestamp, ..root };
+    let pledge = Some(Pledge::Vote(vote(8), block(7).digest, Ground::Certified(vote(7))));
+    let entry = MarkEntry { epoch: Epoch(1), anchor: at(1).anchor, pledge, ..MarkEntry::default() };
+    let reply = desk.answer(caller, network(), &[Request::Enter(entry.into())]).unwrap().remove(0);
+    assert_eq!(reply.into_signatures().len(), 1);
+}
+
+fn desk_of(folder: &Folder, marks: Marks) -> (Desk, LinkKey) {
+    let (mut keys, caller) = (folder.1.clone(), LinkKey([3; 32]));
+    keys.add(caller, Some([4; 32])).unwrap();
+    (Desk::new(keys, marks), caller)
+}
+
+#[test]
+fn s14_an_abandoned_networks_mark_keeps_no_record_of_a_loss() {
+    for is_named in [true, false] {
+        let folder = Folder::new();
+        let mut marks = folder.open();
+        marks.set(TestNetwork::new(2).committee.network(), Mark::default()).unwrap();
+        let record = LeftOut {
+            epoch: Epoch(0),
+            handover: Digest([7; 32]),
+            members: Default::default(),
+            drop_id: None,
+            acceptance: None,
+            lineage: None,
+            voted_until: None,
+        };
+        marks.leave_out(network(), &record).unwrap();
+        let (mut desk, caller) = desk_of(&folder, marks);
+        desk.network = is_named.then(network);
+        vote_in_epoch_1(&desk, caller, Timestamp(1));
+        assert_eq!(desk.marks.lock().left_out(network()).unwrap().is_none(), is_named);
+    }
+}
+
+#[test]
+fn s14_the_time_of_an_epochs_first_vote_is_noted_however_small_its_step() {
+    let (folder, loss_block) = (Folder::new(), Timestamp(5_000_000));
+    let mut marks = folder.open();
+    marks.time.note(network(), loss_block);
+    let (desk, caller) = desk_of(&folder, marks);
+    vote_in_epoch_1(&desk, caller, Timestamp(loss_block.0 + 1));
+    assert!(TimeFile::of(folder.0.path()).get(network()) > Some(loss_block));
+}

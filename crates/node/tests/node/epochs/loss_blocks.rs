@@ -22,22 +22,22 @@ use crate::rebuilding::in_archive;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
-fn stop_all(testnet: &mut Testnet) {
+pub fn stop_all(testnet: &mut Testnet) {
     (0..4).for_each(|index| testnet.stop(index));
 }
 
 /// Returns what puts these members' data folders and archives back as they are now.
-fn back_up_homes(testnet: &Testnet, members: &[usize]) -> impl FnOnce() + use<> {
+pub fn back_up_homes(testnet: &Testnet, members: &[usize]) -> impl FnOnce() + use<> {
     let homes = members.iter().map(|&it| testnet.configs[it].data.parent().unwrap());
     let restores = Vec::from_iter(homes.map(back_up));
     move || restores.into_iter().for_each(|restore| restore())
 }
 
-fn accept_at_all(testnet: &Testnet, newest: Digest) {
+pub fn accept_at_all(testnet: &Testnet, newest: Digest) {
     testnet.configs.iter().for_each(|it| _ = accept_loss(it, newest).unwrap());
 }
 
-fn amend(operators: &Operators, change: impl FnOnce(Parameters) -> Parameters) {
+pub fn amend(operators: &Operators, change: impl FnOnce(Parameters) -> Parameters) {
     let parameters = change(operators.governance().configuration().parameters.clone());
     operators.amend(vec![Change::SetParameters(parameters)]);
 }

@@ -1,0 +1,300 @@
+//! Which loss block ends an acceptance, and which orders outlive it (S14).
+
+use std::fs;
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant, SystemTime};
+
+use tidewater_api::Reason;
+use tidewater_node::{Hooks, accept_loss, accept_loss_without};
+use tidewater_ordering::Message::Proposal;
+use tidewater_ordering::VotingRecord;
+use tidewater_protocol::{Now, Parameters, Transfer, TransferOrder, Uptime, codec};
+use tidewater_testkit::expect_failure;
+use tidewater_validator::{Action, Input, Machine, Message, Status};
+
+use super::loss_blocks::{accept_at_all, amend, back_up_homes, stop_all};
+use super::operators::Operators;
+use crate::harness::{Testnet, payer, wait_until};
+use crate::losses::{has_receipt, pay};
+
+const OTHERS: [usize; 3] = [1, 2, 3];
+
+/// It gets only the inputs that it `hears`, and only those actions follow that it `does`.
+struct Filtered<H, D> {
+    honest: Box<dyn Machine>,
+    hears: H,
+    does: D,
+}
+
+impl<H: Fn(&Input) -> bool + Send, D: Fn(&Action) -> bool + Send> Machine for Filtered<H, D> {
+    fn handle(&mut self, now: Now, input: Input, actions: &mut Vec<Action>) {
+        if (self.hears)(&input) {
+            self.honest.handle(now, input, actions);
+            actions.retain(&self.does);
+        }
+    }
+
+    fn next_wake(&self) -> Uptime {
+        self.honest.next_wake()
+    }
+
+    fn status(&self) -> Status {
+        self.honest.status()
+    }
+}
+
+fn filtered(
+    hears: impl Fn(&Input) -> bool + Clone + Send + Sync + 'static,
+    does: impl Fn(&Action) -> bool + Clone + Send + Sync + 'static,
+) -> Hooks {
+    let machine = Box::new(move |honest, _: &_, _| {
+        Box::new(Filtered { honest, hears: hears.clone(), does: does.clone() }) as Box<dyn Machine>
+    });
+    Hooks { machine, ..Hooks::default() }
+}
+
+fn ahead_by(lead: Duration) -> Hooks {
+    Hooks { wall_clock: Arc::new(move || SystemTime::now() + lead), ..Hooks::default() }
+}
+
+fn is_share(action: &Action) -> bool {
+    matches!(action, Action::Send { message: Message::Handover(_), .. })
+}
+
+fn accept_without_member_0(testnet: &Testnet, index: usize) {
+    fs::remove_file(testnet.mark_path(index)).unwrap();
+    let absent = ["validator-0".into()];
+    accept_loss_without(&testnet.configs[index], testnet.genesis.hash(), &absent).unwrap();
+}
+
+/// Members 1 to 3 accept a loss, and crash when they have executed its block, which has no handover yet.
+fn crashed_after_a_loss_block() -> Testnet {
+    let (mut testnet, signed) = (Testnet::running(4), Arc::<AtomicU8>::default());
+    stop_all(&mut testnet);
+    for index in OTHERS {
+        accept_without_member_0(&testnet, index);
+        let signed = signed.clone();
+        let does = move |action: &Action| {
+            signed.fetch_or(u8::from(is_share(action)) << index, Relaxed);
+            !is_share(action)
+        };
+        testnet.start(index, filtered(|_| true, does));
+    }
+    wait_until("all have the loss block", || signed.load(Relaxed) == 0b1110);
+    testnet.nodes.fill_with(|| None);
+    testnet
+}
+
+fn holds_soon(mut holds: impl FnMut() -> bool) -> bool {
+    let end = Instant::now() + Duration::from_secs(8);
+    while !holds() {
+        if Instant::now() > end {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    true
+}
+
+fn assert_ready_soon(testnet: &Testnet, index: usize) {
+    assert!(holds_soon(|| testnet.admin(index, "/ready").0 == 200), "the quorum stands still");
+}
+
+/// An order that has been executed, and whose deadline is that far ahead of the ledger's time.
+fn executed(testnet: &Testnet, ahead: Duration) -> Transfer {
+    let order = TransferOrder { deadline: testnet.now() + ahead, ..testnet.order() };
+    let transfer = payer().sign(&order).unwrap();
+    wait_until("it is paid", || testnet.pay(1, &transfer).is_ok());
+    transfer
+}
+
+#[test]
+fn s14_a_kept_block_of_an_earlier_loss_ends_no_acceptance() {
+    let mut testnet = crashed_after_a_loss_block();
+    let restore = back_up_homes(&testnet, &OTHERS);
+    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    pay(&testnet, 1);
+    let undone = executed(&testnet, Duration::from_secs(55));
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    restore();
+
+    // The handover is made again only when every mark has a pledge.
+    let pledged = Arc::<AtomicU8>::default();
+    for index in OTHERS {
+        accept_without_member_0(&testnet, index);
+        let pledged = pledged.clone();
+        let does = move |action: &Action| {
+            use tidewater_ordering::Message::{CommitVote, Timeout, Vote};
+            if let Action::Send { message: Message::Ordering(sent), .. } = action
+                && matches!(sent, Vote(_) | CommitVote(_) | Timeout { .. })
+            {
+                pledged.fetch_or(1 << index, Relaxed);
+            }
+            !is_share(action) || pledged.load(Relaxed) == 0b1110
+        };
+        testnet.start(index, filtered(|_| true, does));
+    }
+    pay(&testnet, 1);
+    assert_eq!(testnet.pay(1, &undone).err(), Some(Reason::DeadlinePassed));
+}
+
+#[test]
+fn s14_a_member_that_missed_the_loss_block_waits_for_no_member_that_is_down() {
+    let mut testnet = Testnet::running(4);
+    stop_all(&mut testnet);
+    accept_at_all(&testnet, testnet.genesis.hash());
+    let does = |it: &Action| !matches!(it, Action::Persist(_) | Action::EnterEpoch(_));
+    testnet.start(3, filtered(|_| true, does));
+    testnet.start_the_rest();
+    testnet.wait_for_handover(0, 1);
+    testnet.nodes[3] = None;
+    pay(&testnet, 0);
+    testnet.nodes[0] = None;
+    testnet.start(3, Hooks::default());
+    expect_failure("ebb-2", "the quorum stands still", || assert_ready_soon(&testnet, 3));
+}
+
+#[test]
+fn s14_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_its_block() {
+    let mut testnet = crashed_after_a_loss_block();
+    let restore = back_up_homes(&testnet, &[3]);
+    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    OTHERS.into_iter().for_each(|index| _ = testnet.wait_for_handover(index, 1));
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    restore();
+    accept_without_member_0(&testnet, 3);
+    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    expect_failure("ebb-6", "the quorum stands still", || assert_ready_soon(&testnet, 3));
+}
+
+/// All are stopped, and only member 0 has a quorum's votes for the block with this order. A timeout can thwart that.
+fn certified_at_member_0() -> Option<(Testnet, Transfer)> {
+    let mut testnet = Testnet::running(4);
+    stop_all(&mut testnet);
+    let (proposed, stored) = (Arc::<AtomicU64>::default(), Arc::<AtomicU64>::default());
+    for index in 0..3 {
+        let (heard, proposed, stored) = (proposed.clone(), proposed.clone(), stored.clone());
+        let hears = move |input: &Input| match input {
+            _ if index == 0 || heard.load(Relaxed) == 0 => true,
+            Input::Message { message: Message::Ordering(message), .. } => {
+                matches!(message, Proposal(it) if it.block.height().0 <= heard.load(Relaxed))
+            }
+            _ => true,
+        };
+        let does = move |action: &Action| {
+            if let Action::Persist(entry) = action {
+                let record: VotingRecord = codec::decode(&entry.body).unwrap();
+                if let Some(block) = record.block.as_ref().filter(|it| !it.batches().is_empty()) {
+                    _ = proposed.compare_exchange(0, block.height().0, Relaxed, Relaxed);
+                }
+                if index == 0 {
+                    stored.store(record.sync_info.certified_rank().height.0, Relaxed);
+                }
+            }
+            true
+        };
+        testnet.start(index, filtered(hears, does));
+    }
+    (0..3).for_each(|index| testnet.wait_for_readiness(index, "ready"));
+    let order = testnet.transfer();
+    let (batch, patience) = (std::slice::from_ref(&order), Duration::from_secs(1));
+    testnet.ask(1, async |it| _ = tokio::time::timeout(patience, it.submit(batch)).await);
+    let is_certified = holds_soon(|| (1..=stored.load(Relaxed)).contains(&proposed.load(Relaxed)));
+    (0..3).rev().for_each(|index| testnet.stop(index));
+    is_certified.then_some((testnet, order))
+}
+
+#[test]
+fn s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing() {
+    let later = || ahead_by(Duration::from_secs(600));
+    let replaced = || {
+        let (mut testnet, order) = certified_at_member_0()?;
+        let restore = back_up_homes(&testnet, &OTHERS);
+        OTHERS.into_iter().for_each(|index| testnet.start(index, later()));
+        testnet.wait_for_readiness(1, "ready");
+        let is_expired = testnet.pay(1, &order).err() == Some(Reason::DeadlinePassed);
+        OTHERS.into_iter().for_each(|index| testnet.stop(index));
+        restore();
+        is_expired.then_some((testnet, order))
+    };
+    let (mut testnet, order) = (0..5).find_map(|_| replaced()).expect("a block is replaced");
+    for index in OTHERS {
+        accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
+    }
+    (0..4).for_each(|index| testnet.start(index, later()));
+    pay(&testnet, 0);
+    expect_failure("ebb-3", "the expired order is paid", || {
+        let is_paid = holds_soon(|| has_receipt(&testnet, 0, &order));
+        assert!(!is_paid, "the expired order is paid");
+    });
+}
+
+/// The members go on from before the `undone` order.
+fn assert_expired_after_loss(testnet: &mut Testnet, undone: &Transfer) {
+    accept_at_all(testnet, testnet.genesis.hash());
+    testnet.start_the_rest();
+    pay(testnet, 1);
+    expect_failure("ebb-4", "the undone order is live", || {
+        assert!(testnet.now() > undone.id().deadline(), "the undone order is live");
+    });
+}
+
+#[test]
+fn s14_an_order_under_a_lost_limit_on_deadlines_expires() {
+    let mut operators = Operators::found([1; 4]);
+    stop_all(&mut operators.testnet);
+    let restore = back_up_homes(&operators.testnet, &[0, 1, 2, 3]);
+    operators.testnet.start_the_rest();
+    amend(&operators, |it| Parameters { max_deadline_ahead_ms: 600_000, ..it });
+    let testnet = &mut operators.testnet;
+    testnet.wait_for_handover(1, 1);
+    let undone = executed(testnet, Duration::from_secs(590));
+    stop_all(testnet);
+    restore();
+    (0..4).for_each(|index| fs::remove_file(testnet.mark_path(index)).unwrap());
+    assert_expired_after_loss(testnet, &undone);
+}
+
+#[test]
+fn s14_an_order_that_was_dated_ahead_expires_although_the_signers_have_lost_its_time() {
+    let (mut testnet, lead) = (Testnet::running(4), Duration::from_secs(3_600));
+    stop_all(&mut testnet);
+    let restore = back_up_homes(&testnet, &[0, 1, 2, 3]);
+    (0..4).for_each(|index| testnet.start(index, ahead_by(lead)));
+    testnet.wait_for_readiness(1, "ready");
+    let undone = executed(&testnet, lead + Duration::from_secs(55));
+    stop_all(&mut testnet);
+    restore();
+    for mark in OTHERS.map(|index| testnet.mark_path(index)) {
+        fs::remove_file(mark.with_file_name("signer.time")).and(fs::remove_file(mark)).unwrap();
+    }
+    assert_expired_after_loss(&mut testnet, &undone);
+}
+
+/// Member 0's steady clock stands still, so the recovery takes less than its lease on any machine.
+#[test]
+fn h11_a_member_that_has_just_been_cut_off_gives_no_void_receipt() {
+    let (mut testnet, cut_off_at) = (Testnet::running(4), Arc::<OnceLock<_>>::default());
+    stop_all(&mut testnet);
+    let restore = back_up_homes(&testnet, &OTHERS);
+    let (cut, clock) = (cut_off_at.clone(), Hooks::default().steady_clock);
+    let (frozen, true_clock) = (cut_off_at.clone(), clock.clone());
+    let steady_clock = Arc::new(move || frozen.get().copied().unwrap_or_else(|| true_clock()));
+    testnet.start(0, Hooks { steady_clock, ..filtered(move |_| cut.get().is_none(), |_| true) });
+    testnet.start_the_rest();
+    let void = pay(&testnet, 0);
+    wait_until("it gives the receipt", || has_receipt(&testnet, 0, &void));
+    cut_off_at.set(clock()).unwrap();
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    restore();
+    for index in OTHERS {
+        accept_without_member_0(&testnet, index);
+        testnet.start(index, Hooks::default());
+    }
+    pay(&testnet, 1);
+    let is_given = has_receipt(&testnet, 0, &void);
+    expect_failure("loss-4", "it gives a void receipt", || {
+        assert!(!is_given, "it gives a void receipt");
+    });
+}

@@ -1,0 +1,11 @@
+# ebb-6: a repeated acceptance halts a bare quorum
+
+**Found by** a test of the accepted loss from outside, on real processes.
+
+**How it shows.** Three members accept a loss without the fourth. One crashes after it has signed the handover, and before it has stored it. Its operator takes the manual's steps again, although a start would have done. Nothing is paid, also after a restart of all. When the fourth returns, payments go on, but stop again with one member down.
+
+**Cause.** That of [ebb-2](ebb-2-a-member-misses-the-loss-block.md): the new mark has no pledge in the epoch that has ended. And this member ignores the fourth, so no quorum can ever deny the loss to it.
+
+**Not fixed.** It needs the same change. Until then, all take the steps again with the newest hash.
+
+**Test.** `s14_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_its_block`, marked as expected to fail.
