@@ -9,7 +9,7 @@ use tidewater_api::Reason;
 use tidewater_node::{Hooks, accept_loss, accept_loss_without};
 use tidewater_ordering::Message::Proposal;
 use tidewater_ordering::VotingRecord;
-use tidewater_protocol::{Now, Parameters, Transfer, TransferOrder, Uptime, codec};
+use tidewater_protocol::{Now, Parameters, Timestamp, Transfer, TransferOrder, Uptime, codec};
 use tidewater_testkit::expect_failure;
 use tidewater_validator::{Action, Input, Machine, Message, Status};
 
@@ -230,14 +230,12 @@ fn s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing() {
     });
 }
 
-/// The members go on from before the `undone` order.
-fn assert_expired_after_loss(testnet: &mut Testnet, undone: &Transfer) {
+/// Returns the ledger's time afterwards.
+fn recover(testnet: &mut Testnet) -> Timestamp {
     accept_at_all(testnet, testnet.genesis.hash());
     testnet.start_the_rest();
     pay(testnet, 1);
-    expect_failure("ebb-4", "the undone order is live", || {
-        assert!(testnet.now() > undone.id().deadline(), "the undone order is live");
-    });
+    testnet.now()
 }
 
 #[test]
@@ -253,7 +251,10 @@ fn s14_an_order_under_a_lost_limit_on_deadlines_expires() {
     stop_all(testnet);
     restore();
     (0..4).for_each(|index| fs::remove_file(testnet.mark_path(index)).unwrap());
-    assert_expired_after_loss(testnet, &undone);
+    let time = recover(testnet);
+    expect_failure("ebb-4", "the undone order is live", || {
+        assert!(time > undone.id().deadline(), "the undone order is live");
+    });
 }
 
 #[test]
@@ -269,7 +270,10 @@ fn s14_an_order_that_was_dated_ahead_expires_although_the_signers_have_lost_its_
     for mark in OTHERS.map(|index| testnet.mark_path(index)) {
         fs::remove_file(mark.with_file_name("signer.time")).and(fs::remove_file(mark)).unwrap();
     }
-    assert_expired_after_loss(&mut testnet, &undone);
+    let time = recover(&mut testnet);
+    expect_failure("ebb-4", "the undone order is live", || {
+        assert!(time > undone.id().deadline(), "the undone order is live");
+    });
 }
 
 /// Member 0's steady clock stands still, so the recovery takes less than its lease on any machine.
