@@ -245,7 +245,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [quorum-3: a member that was paused waited as long again](quorum-3-a-paused-member-waits-as-long-again.md)
 - [turncoat-3: one liar made a chosen validator refuse its clients](turncoat-3-late-batches-shut-an-honest-validator.md)
 - [stall-1: the change of a wallet went to an issuer](stall-1-a-change-went-to-another-wallet.md)
-- [stall-2: an audit passed an archive that it had not read](stall-2-an-audit-passed-an-archive-that-it-had-not-read.md)
+- [stall-2: an audit passed an archive that it had not read](stall-2-an-audit-passed-an-archive-that-it-had-not-read.md): **open**
 
 ## Answers
 
@@ -302,7 +302,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [witness-2: the past was called the future](witness-2-the-past-was-called-the-future.md)
 - [witness-4: false dates after the clocks were right](witness-4-false-dates-after-the-clocks-were-right.md)
 - [dial-1: a hold of 10 s lasted an hour](dial-1-a-hold-of-ten-seconds-lasted-an-hour.md)
-- [dial-2: a cut-off was overrun after a restart](dial-2-a-cut-off-was-overrun-after-a-restart.md)
+- [dial-2: a cut-off was overrun after a restart](dial-2-a-cut-off-was-overrun-after-a-restart.md): **open**
 
 ## Storage, the archive and audits
 
@@ -604,7 +604,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [teller-5: a file in dollars was paid in pesos](teller-5-a-file-in-dollars-was-paid-in-pesos.md)
 - [teller-6: a late draft was "rejected", and its reference stayed free](teller-6-a-late-draft-was-called-final.md)
 - [teller-7: three ways past the check of leading zeros](teller-7-three-ways-past-the-check-of-zeros.md)
-- [teller-8: a run that had begun exited with 1](teller-8-a-begun-run-exited-with-1.md)
+- [teller-8: a run that had begun exited with 1](teller-8-a-begun-run-exited-with-1.md): **open**
 - [teller-9: `pay-file` called a settled hold's reference rejected](teller-9-pay-file-called-a-settled-hold-rejected.md)
 - [teller-10: a corrected payment that is made plainly counts as a fee](teller-10-a-corrected-plain-payment-counts-as-a-fee.md): **open**
 
@@ -704,6 +704,9 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [turncoat-6: in Python and Java, each read waited for the same silent validators](turncoat-6-silent-validators-in-python-and-java.md)
 - [turncoat-6: with f silent, a wallet's first payment could fail at every try](turncoat-6-silent-validators-in-rust.md)
 - [handover-1: an order that a handover had made stale was called refused](handover-1-a-stale-order-was-called-refused.md)
+- [recount-1: a part settlement passed the check of zeros](recount-1-a-part-settlement-passed-the-check-of-zeros.md)
+- [recount-2: a fee was the main leg of a conversion](recount-2-a-fee-was-the-main-leg-of-a-conversion.md)
+- [recount-3: a credit in pesos stops the repeat of `wallet open`](recount-3-a-credit-stops-the-repeat-of-wallet-open.md): **open**
 
 ## `pay-file`
 
@@ -827,6 +830,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [sluice-7: a single payment waited for a whole batch of refunds](sluice-7-a-batch-of-refunds-held-up-the-rest.md)
 - [sluice-8: a wallet that was added at a restore was filed behind the readers](sluice-8-a-wallet-that-was-added-at-a-restore.md)
 - [sluice-9: with a horizon, a paid refund was told `rejected`, or paid again](sluice-9-a-paid-refund-was-told-am09.md)
+- [sluice-10: what was paid under a doubled header is paid again](sluice-10-a-doubled-header-is-paid-again.md): **open**
 
 ## The ISO 20022 gateway
 

@@ -41,7 +41,12 @@ def order_of(given):
     kind, amount = given.get("do", "pay"), given.get("amount", 100)
     amount = {"veto": 2**64 - 1, "settle": 100, "release": 100}.get(kind, amount)
     legs = tuple(
-        Leg(wallet(it.get("from", "alice")), wallet(it.get("to", "bob")), "USD", it["amount"])
+        Leg(
+            wallet(it.get("from", "alice")),
+            wallet(it.get("to", "bob")),
+            it.get("currency", "USD"),
+            it["amount"],
+        )
         for it in given.get("legs", [given | {"amount": amount}])
     )
     resolver = wallet(given.get("resolver", "alice"))

@@ -66,12 +66,13 @@ pub async fn check(run: &Run<'_>, unpaid: &[&Row]) -> anyhow::Result<()> {
     report(faults.into_iter().collect())
 }
 
-/// Those of a hold are what its settlement would pay.
+/// What it pays, and what the whole of its hold would pay.
 fn legs(sent: &Transfer) -> Vec<Leg> {
-    match sent.action() {
+    let held = match sent.action() {
         Ok(Action::Hold { terms } | Action::Settle { terms, .. }) => terms.legs,
-        _ => sent.legs().collect(),
-    }
+        _ => Vec::new(),
+    };
+    sent.legs().chain(held).collect()
 }
 
 /// A number's digits after its leading zeros.

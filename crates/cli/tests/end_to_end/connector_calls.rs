@@ -78,6 +78,20 @@ fn a_reference_in_the_header_is_the_one_in_a_batch_or_is_refused() {
 }
 
 #[test]
+fn what_was_paid_under_a_doubled_header_is_not_paid_under_its_single_key() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let (connector, body) =
+        (Connector::start(&folder, &format!("--key {ALICE}")), payment(&folder, ALICE));
+    let (_, first) = connector.order("payments", "UTF-8''K%2C%20K", body.clone());
+    assert_eq!(first["status"], "applied");
+    let (status, second) = connector.order("payments", "K", body);
+    tidewater_testkit::expect_failure("sluice-10", "paid again", || {
+        assert!(status != 200 || second["id"] == first["id"], "it is paid again")
+    });
+}
+
+#[test]
 fn a_page_keeps_its_webhook_id_when_it_is_repeated_and_has_another_after_a_rewind() {
     let (folder, hook) = (Folder::new(), Listener::new());
     let (localnet, go_back) = network_that_can_go_back(&folder);

@@ -88,6 +88,19 @@ fn the_respelled_reference_of_a_settled_hold_is_not_paid_again() {
 }
 
 #[test]
+fn the_respelled_reference_of_a_part_settlement_is_not_paid_again() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let terms = format!("--amount 5 --resolver {ALICE} --expires-in 1h");
+    let hold = folder.run(&format!("--json hold --from {ALICE} --to {BOB} {terms}")).json(0);
+    let part = format!("--key {ALICE} --amount 3 --reference 000123 --yes");
+    folder.run(&format!("--json settle {} {part}", hold["id"].as_str().unwrap())).json(0);
+    let before = balance(&folder);
+    pay(&folder, &file("3,123"), "--run A --count 1 --total 3").assert_fails_with("as 000123");
+    assert_eq!(balance(&folder), before);
+}
+
+#[test]
 fn any_new_references_are_paid_and_a_run_resumes_in_any_order_of_its_rows() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);

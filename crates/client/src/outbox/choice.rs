@@ -181,13 +181,14 @@ impl Use<'_> {
         let weight = |leg: &&Leg| {
             let (same, others): (Vec<&Leg>, Vec<&Leg>) =
                 legs.iter().partition(|it| it.currency == leg.currency);
-            let ends_exchange = others.iter().any(|it| it.to == leg.from)
-                && others.iter().all(|it| it.from != leg.to);
-            let gain = |it: &&Leg| {
-                i128::from(it.amount)
-                    * (i128::from(it.to == leg.to) - i128::from(it.from == leg.to))
+            let gain = |payee: WalletId| -> i128 {
+                let sign = |it: &Leg| i128::from(it.to == payee) - i128::from(it.from == payee);
+                same.iter().map(|it| i128::from(it.amount) * sign(it)).sum()
             };
-            (ends_exchange, same.iter().map(gain).sum::<i128>(), leg.amount)
+            let ends_exchange = others.iter().any(|it| it.to == leg.from)
+                && others.iter().all(|it| it.from != leg.to)
+                && same.iter().all(|it| gain(it.to) <= gain(leg.to));
+            (ends_exchange, gain(leg.to), leg.amount)
         };
         legs.iter().max_by_key(weight).map(|it| (it.to, it.currency, it.amount))
     }

@@ -20,7 +20,7 @@ use tidewater_storage::Error::Forked;
 use tidewater_validator::{Action, CatchUpMessage, Input, Machine, Message, Status};
 use tokio::time::timeout;
 
-use crate::harness::{Testnet, wait_until};
+use crate::harness::{Testnet, now, wait_until};
 use crate::signers::move_signer_out;
 
 const OTHERS: [usize; 3] = [1, 2, 3];
@@ -40,6 +40,7 @@ pub fn pay(testnet: &Testnet, index: usize) -> Transfer {
         // A loss block has come since it was signed.
         if matches!(outcome, Err(Reason::DeadlinePassed))
             && testnet.now() > transfer.id().deadline()
+            && now() <= transfer.id().deadline()
         {
             transfer = testnet.transfer();
         }

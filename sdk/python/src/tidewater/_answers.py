@@ -104,8 +104,12 @@ def _credit_of(record: Record) -> tuple[str, str, int] | None:
         others = [it for it in legs if it.currency != leg.currency]
         is_bought = any(it.payee == leg.sender for it in others)
         is_sold = any(it.sender == leg.payee for it in others)
-        gain = sum(it.amount * ((it.payee == leg.payee) - (it.sender == leg.payee)) for it in same)
-        return is_bought and not is_sold, gain, leg.amount
+        gains = {
+            payee: sum(it.amount * ((it.payee == payee) - (it.sender == payee)) for it in same)
+            for payee in (it.payee for it in same)
+        }
+        gain = gains[leg.payee]
+        return is_bought and not is_sold and gain == max(gains.values()), gain, leg.amount
 
     main = max(reversed(legs), key=weight)
     return main.payee, main.currency, main.amount

@@ -26,7 +26,7 @@ fn order(fields: &Value) -> Order {
     let leg = |it: &Value| Leg {
         from: wallet(text(it, "from", "alice")),
         to: wallet(text(it, "to", "bob")),
-        currency: Currency::USD,
+        currency: text(it, "currency", "USD").parse().unwrap(),
         amount: it["amount"].as_u64().unwrap_or(100),
     };
     let legs =

@@ -124,7 +124,9 @@ public final class Answer {
 
   private static boolean endsExchange(Leg leg, List<Leg> legs) {
     List<Leg> others = legs.stream().filter(it -> !it.amount().currency().equals(leg.amount().currency())).toList();
-    return others.stream().anyMatch(it -> it.to().equals(leg.from())) && others.stream().noneMatch(it -> it.from().equals(leg.to()));
+    return others.stream().anyMatch(it -> it.to().equals(leg.from()))
+        && others.stream().noneMatch(it -> it.from().equals(leg.to()))
+        && legs.stream().allMatch(it -> others.contains(it) || gainOfPayee(it, legs).compareTo(gainOfPayee(leg, legs)) <= 0);
   }
 
   private static BigInteger gainOfPayee(Leg leg, List<Leg> legs) {

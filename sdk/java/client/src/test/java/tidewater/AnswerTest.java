@@ -101,7 +101,7 @@ class AnswerTest {
   private static Leg leg(JsonNode given, String kind) {
     var amount = BigInteger.valueOf(kind.equals("settle") ? 100 : given.path("amount").asLong(100));
     amount = kind.equals("veto") ? BigInteger.TWO.pow(64).subtract(BigInteger.ONE) : amount;
-    return new Leg(wallet(given.path("from").asText("alice")), wallet(given.path("to").asText("bob")), new Amount("USD", amount));
+    return new Leg(wallet(given.path("from").asText("alice")), wallet(given.path("to").asText("bob")), new Amount(given.path("currency").asText("USD"), amount));
   }
 
   private static Address wallet(String name) {
