@@ -127,7 +127,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [loss-1: the awaited member answers without its archive, so archived payments are undone](loss-1-a-member-answers-without-its-archive.md)
 - [loss-2: the furthest member died during the roll call, and `--without` did not help](loss-2-the-furthest-member-dies.md)
 - [loss-3: a wipe forgets who is left out](loss-3-a-wipe-forgets-who-is-left-out.md)
-- [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md)
+- [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md): **open**
 - [loss-5: a late archive brought undone blocks into a folder that knew of the loss](loss-5-a-late-archive-from-before-a-loss.md)
 - [loss-5: a signer that could not be asked was taken to know of no loss](loss-5-a-signer-that-cannot-be-asked.md)
 - [loss-6: a changed digit in the record of a loss let undone blocks in](loss-6-a-changed-digit-in-the-record.md)
@@ -183,6 +183,12 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [wreck-2: an acceptance outlived its loss block](wreck-2-an-acceptance-outlived-its-loss-block.md)
 - [wreck-3: an upgrade after an old loss halted](wreck-3-an-upgrade-after-an-old-loss-halted.md)
 - [wreck-4: an earlier loss ended an acceptance](wreck-4-an-earlier-loss-ended-an-acceptance.md)
+- [ebb-1: a kept loss block ended a new acceptance](ebb-1-a-kept-loss-block-ended-an-acceptance.md): **open**
+- [ebb-2: a member misses the loss block, and then waits for all](ebb-2-a-member-misses-the-loss-block.md): **open**
+- [ebb-3: a replaced block pays an expired order](ebb-3-a-replaced-block-pays-an-expired-order.md): **open**
+- [ebb-4: a rejected order outlives the loss block](ebb-4-a-rejected-order-outlives-the-loss-block.md): **open**
+- [ebb-5: a wipe opened an old acceptance](ebb-5-a-wipe-opened-an-old-acceptance.md): **open**
+- [ebb-6: a repeated acceptance halts a bare quorum](ebb-6-a-repeated-acceptance-halts-a-bare-quorum.md): **open**
 
 ## The ledger
 
@@ -822,15 +828,15 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [remit-8: the travel rule's details go to a web proxy](remit-8-details-go-to-a-web-proxy.md)
 - [remit-9: a dead member's pass hides the wallet's own](remit-9-a-dead-pass.md)
 - [sluice-1: the advised encoding paid a reference again](sluice-1-the-advised-encoding-paid-again.md)
-- [sluice-2: a second rewind for one loss filed credits that the bank had booked](sluice-2-an-old-loss-filed-booked-credits.md)
-- [sluice-3: a wallet that came back to `--key` had a gap](sluice-3-a-wallet-that-came-back-had-a-gap.md)
+- [sluice-2: a second rewind for one loss filed credits that the bank had booked](sluice-2-an-old-loss-filed-booked-credits.md): **open**
+- [sluice-3: a wallet that came back to `--key` had a gap](sluice-3-a-wallet-that-came-back-had-a-gap.md): **open**
 - [sluice-4: the stop for a new wallet ended although nothing was filed](sluice-4-any-from-ended-the-stop.md)
 - [sluice-5: a batch to a listed firm swamps the group wallet's signer](sluice-5-remittances-swamp-the-group-signer.md): **open**
 - [sluice-6: an old payer's payment with a fee names no customer, and its repeat got 422](sluice-6-an-old-payers-customer-is-lost.md): **open**
 - [sluice-7: a single payment waited for a whole batch of refunds](sluice-7-a-batch-of-refunds-held-up-the-rest.md)
 - [sluice-8: a wallet that was added at a restore was filed behind the readers](sluice-8-a-wallet-that-was-added-at-a-restore.md)
 - [sluice-9: with a horizon, a paid refund was told `rejected`, or paid again](sluice-9-a-paid-refund-was-told-am09.md)
-- [sluice-10: what was paid under a doubled header is paid again](sluice-10-a-doubled-header-is-paid-again.md): **open**
+- [sluice-12: what was paid under a doubled header is paid again](sluice-12-a-doubled-header-is-paid-again.md): **open**
 
 ## The ISO 20022 gateway
 

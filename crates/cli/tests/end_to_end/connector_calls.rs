@@ -86,7 +86,7 @@ fn what_was_paid_under_a_doubled_header_is_not_paid_under_its_single_key() {
     let (_, first) = connector.order("payments", "UTF-8''K%2C%20K", body.clone());
     assert_eq!(first["status"], "applied");
     let (status, second) = connector.order("payments", "K", body);
-    tidewater_testkit::expect_failure("sluice-10", "paid again", || {
+    tidewater_testkit::expect_failure("sluice-12", "paid again", || {
         assert!(status != 200 || second["id"] == first["id"], "it is paid again")
     });
 }

@@ -1,4 +1,4 @@
-# sluice-10: what was paid under a doubled header is paid again
+# sluice-12: what was paid under a doubled header is paid again
 
 **Found by** a reading of the fix for [sluice-1](sluice-1-the-advised-encoding-paid-again.md).
 
