@@ -837,6 +837,8 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [sluice-8: a wallet that was added at a restore was filed behind the readers](sluice-8-a-wallet-that-was-added-at-a-restore.md)
 - [sluice-9: with a horizon, a paid refund was told `rejected`, or paid again](sluice-9-a-paid-refund-was-told-am09.md)
 - [sluice-12: what was paid under a doubled header is paid again](sluice-12-a-doubled-header-is-paid-again.md): **open**
+- [sluice-10: a wallet that is added at a restore of the whole machine is filed behind its readers](sluice-10-a-wallet-added-at-a-whole-restore.md): **open**
+- [sluice-11: an acknowledged gap is filed after all](sluice-11-an-acknowledged-gap-is-filed.md): **open**
 
 ## The ISO 20022 gateway
 
