@@ -294,6 +294,7 @@ Read these twelve first. Each is listed again under its subject.
 - [The checks at fd6ed611](checks-at-fd6ed611.md)
 - [Trying to break the last changes before the release](breaking-the-release.md)
 - [The last independent check before release 0.1](the-last-independent-check.md)
+- [What the fixes after a2ceeff6 cost, and what their tests taught](cost-of-the-fixes-after-a2ceeff6.md)
 
 ## Bugs
 
