@@ -126,6 +126,11 @@ fn a_slow_reading_is_not_stuck_although_it_began_between_a_commit_and_its_execut
     (scenario.workload.rate_per_s, scenario.workload.seconds) = (3.0, 9.0);
     scenario.has_odd_clients = false;
     let (mut world, mut load) = loaded(&scenario);
+    // The archives' flaws were drawn for a longer load. Nobody can be whole while its pieces are refused.
+    let flaws = scenario.wide.iter().flat_map(|wide| wide.archive_flaws.values());
+    let last_end_s = flaws.map(|(_, seconds)| seconds.end).fold(0.0, f64::max);
+    let calm_at = world.around.origin + Duration::from_secs_f64(last_end_s);
+    world.advance(calm_at.since(world.around.now()), Some(&mut load));
     while world.around.watch.log_length_at(world.around.watch.chain.len()) > 0 {
         world.advance(Duration::from_micros(20), Some(&mut load));
     }
