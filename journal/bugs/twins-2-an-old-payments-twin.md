@@ -26,3 +26,17 @@ Rust, and so the connector and `pay-file`, and Python read earlier debits by the
 The gateway also checks that its books are open when it reads them, where it relied on the order of its calls. `earlierDebitsThatLackAKeyOfTheCopyAreNotGiven` failed before. Neither change explains the failure, so it stays on the list.
 
 **If it comes again,** the test now shows the report's text. A test of the gateway that fails keeps its folder, with the network, the outboxes and the last report.
+
+## It came again
+
+At 5c96ed50 three tests failed in one process of a full run: this one, and the two of `RepeatsTest` whose first payments have no aliases. Each copy got `ACSC` with a transfer that was made just then, so it was paid again.
+
+- Exactly those twins were missed that share a `TxId` with the earlier payment. Those that share an `EndToEndId` stayed `PDNG`, in the same messages.
+- The `.gateway` files were whole, and had the right hash of each `TxId`. So the fault is in the comparison, and not in the reading.
+- Every test of that path failed in that process, on three networks. The process had run twelve other classes, the last with over 4,000 copies. So the fault lasts as long as its process.
+
+No shared state explains that. Our guess is wrong machine code from the compiler of OpenJDK 17.0.15, in `EarlierPayments.shelvesOfTwins` or `Precedent.isTwinOf`: the symptom is what either gives if it reads `isTxId` as false.
+We could not show it. A loop over `shelvesOfTwins` with changing inputs held in many processes, and so did eight runs of eleven of those classes with `RepeatsTest`.
+
+`shelvesOfTwins` now gives the same shelves without that flag or its stream. That is no proven fix, so the entry stays.
+Next, run the module in one process many times with `-XX:+StressIGVN` and `-XX:+LogCompilation`, and on a newer JDK.

@@ -92,11 +92,13 @@ final class EarlierPayments {
   private static List<Shelf> shelvesOfTwins(Copy copy) {
     var shelves = new ArrayList<Shelf>();
     for (String sum : List.of(copy.sum(), EarlierList.ANY_SUM)) {
+      List<Alias> aliases = Alias.allOf(copy.ids(), sum);
       for (boolean hasUetr : copy.hasUetr() ? List.of(false) : List.of(false, true)) {
         shelves.add(new Shelf(new Alias(false, "", sum), hasUetr, false));
-        for (Alias alias : Alias.allOf(copy.ids(), sum)) {
-          boolean bothMayHaveTxIds = alias.isTxId() || !copy.ids().hasTransaction();
-          Stream.of(false, true).filter(it -> !it || bothMayHaveTxIds).forEach(it -> shelves.add(new Shelf(alias, hasUetr, it)));
+        aliases.forEach(it -> shelves.add(new Shelf(it, hasUetr, false)));
+        // Where both have a TxId, only that counts. It is the first alias.
+        if (!aliases.isEmpty()) {
+          shelves.add(new Shelf(aliases.get(0), hasUetr, true));
         }
       }
     }
