@@ -8,6 +8,7 @@ mod changes;
 mod claims;
 mod faults;
 mod shapes;
+mod spells;
 mod trace;
 mod wan;
 mod who;
