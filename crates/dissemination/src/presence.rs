@@ -16,6 +16,10 @@ pub(crate) struct Presence {
     margin: Duration,
     /// Our own entry stays zero, so we are never chosen as our own peer.
     live_until: Vec<Uptime>,
+    /// The same, whether or not the peer has been silent since.
+    heard_until: Vec<Uptime>,
+    /// When each member's word was last seen in a certificate of another's batch.
+    vouched_at: Vec<Uptime>,
     round_trips: Vec<Option<Duration>>,
     /// They count as dead, however much they send.
     banned: SignerSet,
@@ -34,6 +38,8 @@ impl Presence {
             quorum,
             margin: 2 * limits.patience(),
             live_until: vec![Uptime(0); committee_size],
+            heard_until: vec![Uptime(0); committee_size],
+            vouched_at: vec![Uptime(0); committee_size],
             round_trips: vec![None; committee_size],
             banned: SignerSet::default(),
             slow: SignerSet::default(),
@@ -46,7 +52,28 @@ impl Presence {
     pub fn heard(&mut self, now: Uptime, peer: ValidatorIndex) {
         if !self.banned.contains(peer) {
             self.live_until[peer.as_usize()] = now + LIVE_FOR;
+            self.heard_until[peer.as_usize()] = now + LIVE_FOR;
         }
+    }
+
+    /// Notes who has vouched for an ordered batch of `author`'s, whose own word costs it nothing.
+    pub fn vouched(&mut self, now: Uptime, author: ValidatorIndex, holders: &SignerSet) {
+        let others = holders.iter().filter(|&holder| holder != author);
+        others.for_each(|holder| self.vouched_at[holder.as_usize()] = now);
+    }
+
+    /// Whether the quorum has so few to spare that it waits for its slowest members, and for us
+    /// (D22). Anyone can answer pings, so under load only those count whose word orders batches.
+    /// Without load the silent count too, since they may be between two pings.
+    pub fn is_needed(&self, now: Uptime, limits: &Limits) -> bool {
+        let newest = self.vouched_at.iter().max().copied().unwrap_or_default();
+        let others = limits.peers().filter(|&peer| {
+            let vouches = newest.since(self.vouched_at[peer.as_usize()]) < limits.horizon;
+            let is_heard = now < self.heard_until[peer.as_usize()];
+            if limits.is_busy() { self.is_live(now, peer) && vouches } else { is_heard }
+        });
+        let spare = (limits.size - self.quorum) / 4;
+        self.has_heard_a_period && !limits.is_guest() && others.count() < self.quorum + spare
     }
 
     pub fn set_banned(&mut self, banned: &SignerSet) {
@@ -69,6 +96,7 @@ impl Presence {
 
     pub fn forget(&mut self, peer: ValidatorIndex) {
         self.live_until[peer.as_usize()] = Uptime(0);
+        self.heard_until[peer.as_usize()] = Uptime(0);
     }
 
     pub fn is_live(&self, now: Uptime, peer: ValidatorIndex) -> bool {
@@ -95,7 +123,7 @@ impl Presence {
     pub fn live_validators(&mut self, now: Uptime) -> usize {
         if self.recount_at <= now {
             self.recount_at = now + RECOUNT_INTERVAL;
-            self.silent().iter().for_each(|peer| self.forget(peer));
+            self.silent().iter().for_each(|peer| self.live_until[peer.as_usize()] = Uptime(0));
             let live = 1 + self.live_until.iter().filter(|&&until| now < until).count();
             self.live_validators = live.max(self.quorum);
         }
