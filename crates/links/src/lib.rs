@@ -38,6 +38,7 @@ mod listener;
 mod lookups;
 mod outbox;
 mod private_line;
+mod records;
 mod rekeying;
 mod renewal;
 mod rest;

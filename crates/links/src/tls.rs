@@ -22,7 +22,8 @@ use rustls::{
 use tidewater_protocol::Lane;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::socket::{Stream, Transport};
+use crate::records::Transport;
+use crate::socket::Stream;
 
 /// The DER that precedes the 32 bytes of an Ed25519 key (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -37,11 +38,11 @@ pub(crate) struct Identity {
 }
 
 /// Opens one lane to one peer.
-pub(crate) struct Connector(TlsConnector);
+pub(crate) struct Connector(ClientConfig);
 
 /// Admits the peers that are meant to dial us, on any lane.
 pub(crate) struct Acceptor {
-    tls: TlsAcceptor,
+    config: ServerConfig,
     protocols: [Vec<u8>; 3],
 }
 
@@ -87,7 +88,8 @@ impl Identity {
             .with_client_cert_resolver(Arc::new(own_key));
         config.alpn_protocols = vec![self.protocol(&public_key, lane)];
         config.resumption = Resumption::disabled();
-        Ok(Connector(Arc::new(config).into()))
+        config.enable_secret_extraction = true;
+        Ok(Connector(config))
     }
 
     pub(crate) fn acceptor(
@@ -103,7 +105,8 @@ impl Identity {
         config.alpn_protocols = protocols.to_vec();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        Ok(Acceptor { tls: Arc::new(config).into(), protocols })
+        config.enable_secret_extraction = true;
+        Ok(Acceptor { config, protocols })
     }
 
     fn pin(&self, peers: impl IntoIterator<Item = [u8; 32]>) -> Arc<PinnedKeys> {
@@ -120,7 +123,10 @@ impl Connector {
     pub(crate) async fn connect(&self, transport: Transport) -> io::Result<Stream> {
         // The key is what is checked. An address as the name keeps it out of the handshake.
         let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-        Ok(self.0.connect(name, transport).await.map_err(explain)?.into())
+        let mut config = self.0.clone();
+        config.key_log = transport.key_log();
+        let handshake = TlsConnector::from(Arc::new(config)).connect(name, transport);
+        Ok(handshake.await.map_err(explain)?.into())
     }
 }
 
@@ -145,7 +151,9 @@ impl Acceptor {
         &self,
         transport: Transport,
     ) -> io::Result<([u8; 32], Lane, Stream)> {
-        let stream = Stream::from(self.tls.accept(transport).await?);
+        let mut config = self.config.clone();
+        config.key_log = transport.key_log();
+        let stream = Stream::from(TlsAcceptor::from(Arc::new(config)).accept(transport).await?);
         let (peer, session) = (peers_key(&stream), stream.get_ref().1);
         let lane = Lane::ALL
             .into_iter()
@@ -275,8 +283,7 @@ mod tests {
         let key_of = |it: &Identity| it.public_key().try_into().unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         for (answering, is_taken) in [(&peer, true), (&impostor, false)] {
-            let Acceptor { tls, protocols } = peer.acceptor([key_of(&caller)]).unwrap();
-            let mut config = ServerConfig::clone(tls.config());
+            let Acceptor { mut config, protocols } = peer.acceptor([key_of(&caller)]).unwrap();
             config.cert_resolver = Arc::new(OwnKey { key: answering.key.clone(), protocols });
             let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
             let (far, _) = listener.accept().await.unwrap();
