@@ -1,9 +1,9 @@
 //! What the links cost one validator of 100 at 150,000 transfers a second. Linux only.
 //!
-//! Validator 0 exchanges with each of 99 peers 80 small messages and 10 batches of 75 KB a
+//! Validator 0 exchanges with each of 99 peers 25 small messages and 12 batches of 65 KB a
 //! second, and hands what arrives to a stand-in for the core thread.
 //!
-//!     cargo run --release -p tidewater-links --example cost -- [POLL_GAP_US [lull]]
+//!     cargo run --release -p tidewater-links --example cost
 
 use std::collections::BTreeSet;
 use std::net::TcpListener;
@@ -19,23 +19,18 @@ use tidewater_protocol::{Epoch, Epochs, Lane, ValidatorIndex};
 const SIZE: usize = 100;
 const SECONDS: u32 = 5;
 /// Lane, frames a second on each link, and their size.
-const TRAFFIC: [(Lane, u32, usize); 2] = [(Lane::Control, 80, 200), (Lane::Batches, 10, 75_000)];
+const TRAFFIC: [(Lane, u32, usize); 2] = [(Lane::Control, 25, 300), (Lane::Batches, 12, 65_000)];
 
-/// Passes deliveries to the core: each by itself, or all at a lull.
+/// Passes deliveries to the core at each lull.
 #[derive(Default)]
 struct Forward {
     core: Option<mpsc::SyncSender<Vec<Delivery>>>,
-    waits_for_lull: bool,
     gathered: Mutex<Vec<Delivery>>,
 }
 
 impl Receiver for Forward {
     fn on_delivery(&self, delivery: Delivery) {
-        let lane = delivery.lane;
         self.gathered.lock().push(delivery);
-        if !self.waits_for_lull {
-            self.on_idle(lane);
-        }
     }
 
     fn on_opening(&self, _: Epoch, _: ValidatorIndex, _: Lane, _: &[u8]) {}
@@ -53,15 +48,14 @@ impl Receiver for Forward {
 }
 
 fn main() {
-    let poll_gap_us = std::env::args().nth(1).map_or(0, |it| it.parse().expect("microseconds"));
     let mut configs = configs().into_iter();
-    let poll_gaps = [Duration::from_micros(poll_gap_us); 3];
-    let config = Config { poll_gaps, ..configs.next().unwrap() };
+    let poll_gaps = [2_500, 8_000, 1_250].map(Duration::from_micros);
+    let batch_threads = std::num::NonZeroUsize::new(4).unwrap();
+    let config = Config { poll_gaps, batch_threads, ..configs.next().unwrap() };
     let others = threads();
     let (to_core, inbox) = mpsc::sync_channel(100_000);
     thread::Builder::new().name("core".into()).spawn(|| inbox.into_iter().count()).unwrap();
-    let waits_for_lull = std::env::args().any(|argument| argument == "lull");
-    let receiver = Forward { core: Some(to_core), waits_for_lull, ..Forward::default() };
+    let receiver = Forward { core: Some(to_core), ..Forward::default() };
     let measured = Links::start(config, Arc::new(receiver)).unwrap();
     let own = &threads() - &others;
     let peers: Vec<_> =

@@ -36,7 +36,7 @@ pub trait Receiver: Send + Sync + 'static {
     /// Called once on each of a lane's threads, as it starts.
     fn on_thread_start(&self, _lane: Lane) {}
 
-    /// A lane's thread has delivered all that it has for now. To wake another thread here, and
+    /// A lane's threads have delivered all that they have for now. To wake another thread here, and
     /// not for each delivery, is much cheaper.
     fn on_idle(&self, lane: Lane);
 

@@ -1,7 +1,6 @@
 //! Starts the threads of the links, and is the handle for sending.
 
 use std::io;
-use std::iter::repeat_n;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -44,29 +43,27 @@ pub struct Links {
     table: SharedTable,
     maker: TableMaker,
     greeter: Arc<Greeter>,
-    rests: [Vec<Arc<Rest>>; 3],
+    rests: [Arc<Rest>; 3],
     _runtimes: Vec<Runtime>,
 }
 
 impl Links {
     /// Starts listening and dialling. What arrives goes to `receiver`.
     pub fn start(config: Config, receiver: Arc<dyn Receiver>) -> Result<Self, StartError> {
-        let threads = Lane::ALL.into_iter().flat_map(|lane| {
-            repeat_n(lane, if lane == Lane::Batches { config.batch_threads.get() } else { 1 })
-        });
+        let count = |lane| if lane == Lane::Batches { config.batch_threads.get() } else { 1 };
+        let threads = Lane::ALL.into_iter().flat_map(|it| (0..count(it)).map(move |n| (it, n)));
         let Config {
             network, roster, seeds, listener: port, congestion_control, poll_gaps, ..
         } = config;
-        let (mut runtimes, mut rests, mut lanes) = <(Vec<_>, [Vec<_>; 3], [Vec<_>; 3])>::default();
-        for lane in threads {
-            let (rest, idler) = (Arc::new(Rest::new(poll_gaps[lane as usize])), receiver.clone());
-            rests[lane as usize].push(rest.clone());
-            let rest = move || {
-                idler.on_idle(lane);
-                rest.take();
-            };
-            let (mut builder, receiver) = (thread(LANE_THREADS[lane as usize]), receiver.clone());
-            builder.on_thread_start(move || receiver.on_thread_start(lane)).on_thread_park(rest);
+        let rests = Lane::ALL.map(|it| Arc::new(Rest::new(poll_gaps[it as usize], count(it))));
+        let (mut runtimes, mut lanes) = <(Vec<_>, [Vec<_>; 3])>::default();
+        for (lane, number) in threads {
+            let mut builder = thread(LANE_THREADS[lane as usize]);
+            let (starter, idler) = (receiver.clone(), receiver.clone());
+            let [rest, woken] = [(); 2].map(|()| rests[lane as usize].clone());
+            builder.on_thread_start(move || starter.on_thread_start(lane));
+            builder.on_thread_park(move || rest.take(number, || idler.on_idle(lane)));
+            builder.on_thread_unpark(move || woken.on_woken(number));
             let runtime = builder.build()?;
             lanes[lane as usize].push(runtime.handle().clone());
             runtimes.push(runtime);
@@ -118,7 +115,7 @@ impl Links {
 
     /// Queues `frame` for `peer` without blocking. Returns false if it was dropped instead.
     pub fn send(&self, peer: ValidatorIndex, lane: Lane, frame: &Frame) -> bool {
-        self.rests[lane as usize].iter().for_each(|rest| rest.on_queued());
+        self.rests[lane as usize].on_queued();
         self.table.read().get(peer).is_some_and(|peer| peer.links.lane(lane).send(frame))
     }
 
@@ -133,7 +130,7 @@ impl Links {
         lane: Lane,
         frame_for: impl Fn(ValidatorIndex) -> Option<&'a Frame>,
     ) -> usize {
-        self.rests[lane as usize].iter().for_each(|rest| rest.on_queued());
+        self.rests[lane as usize].on_queued();
         let table = self.table.read();
         let with_frame = |(index, peer)| Some((frame_for(index)?, peer));
         let mut peers: Vec<_> = table.members().filter_map(with_frame).collect();
@@ -145,7 +142,7 @@ impl Links {
 
     /// Has what is queued sent now. Otherwise it may wait for its lane's [gap](Config::poll_gaps).
     pub fn flush(&self) {
-        self.rests.iter().flatten().for_each(|rest| rest.flush());
+        self.rests.iter().for_each(|rest| rest.flush());
     }
 
     /// Stops reading one lane of `peer` for a time, after the frame that is under way. If the time
