@@ -55,7 +55,7 @@ impl Upcoming {
         held.drop_oldest_while(|held, _| !held.has_room_for(0));
     }
 
-    /// Takes note of a batch that has just been synced, if there is room. The oldest stay, since an
+    /// Takes note of a batch that is being written, if there is room. The oldest stay, since an
     /// executor that lags needs them first (D22).
     pub fn add(&self, batch: &Batch) {
         let least_bytes = batch.header().transfer_count as usize * size_of::<Instruction>();

@@ -108,9 +108,11 @@ impl LogWriter {
         if batches.is_empty() {
             return Ok(None);
         }
+        // First, so that their bytes are fetched into this core's cache only once.
+        batches.iter().for_each(|batch| self.shared.upcoming.add(batch));
         let synced = unless_fatal(self.shared.store.write_batches(batches))?.is_some();
-        if synced {
-            batches.iter().for_each(|batch| self.shared.upcoming.add(batch));
+        if !synced {
+            batches.iter().for_each(|batch| _ = self.shared.upcoming.take(&batch.digest()));
         }
         let batches = batches.iter().map(Batch::digest).collect();
         Ok(Some(Written { synced, batches, ..Written::default() }))
