@@ -99,7 +99,11 @@ impl Ledger {
     }
 }
 
-fn handover_after(block: &BlockResults, governance: &Governance, cuts: &Cuts) -> Option<Handover> {
+pub(crate) fn handover_after(
+    block: &BlockResults,
+    governance: &Governance,
+    cuts: &Cuts,
+) -> Option<Handover> {
     let handover = (governance.root() == Some(block)).then(|| governance.handover())??;
     Some(Handover { results_root: cuts.results_root(), ..handover })
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidewater_archive::{ArchiveConfig, PARALLEL_FILES, Patience};
 use tidewater_history::{Archive, Archiver, History, Signposts, Work};
 use tidewater_protocol::{Committee, Height};
-use tidewater_replica::{Replica, Undone, take_up, take_up_all};
+use tidewater_replica::{Loader, Replica, Undone, take_up, take_up_all};
 use tidewater_scheduler::{Pace, Strain};
 use tidewater_storage::disk::Objects;
 use tidewater_storage::{Error, Store};
@@ -153,7 +153,8 @@ impl Archiving {
         identity: &Identity,
         opening: &OpeningFile,
         undone: Option<Undone>,
-    ) -> Result<Replica, Error> {
+        may_load_later: bool,
+    ) -> Result<(Replica, Option<Loader>), Error> {
         let (store, history, founders) =
             (self.store.clone(), self.history.clone(), self.founders.clone());
         match take_up(&store, history.table(), &self.archive, founders.clone(), undone) {
@@ -168,7 +169,11 @@ impl Archiving {
             }
         }
         let longest = Some(LONGEST_REPLAY_BYTES);
-        let replica = Replica::open_among_peers(store, history, founders, opening, longest)?;
+        let (replica, loader) = if may_load_later && self.failed_rebuild.get().is_none() {
+            Replica::open_to_vote(store, history, founders, opening, longest)?
+        } else {
+            (Replica::open_among_peers(store, history, founders, opening, longest)?, None)
+        };
         undone.into_iter().for_each(|it| replica.keeper.keep_out(it));
         if self.patience.lift() {
             tracing::warn!("the archive is slow, so peers are asked first");
@@ -177,7 +182,7 @@ impl Archiving {
         replica
             .reader
             .set_link_keys(identity.keyring.scan().iter().map(|it| it.link_key()).collect());
-        Ok(replica)
+        Ok((replica, loader))
     }
 
     /// Fails once in each `interval` while the archive lacks its marker. A first start fills a bare

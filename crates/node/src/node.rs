@@ -1,34 +1,23 @@
 //! Puts the parts together, and takes them apart again.
 
+mod start;
+
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tidewater_ordering::LONGEST_LEAVING;
-use tidewater_protocol::Epochs;
-use tidewater_replica::{Cutter, Keeper, LogWriter, Prepared, Replica, VoteWriter};
+use tidewater_replica::{Cutter, Keeper, LogWriter, Prepared, VoteWriter};
 use tidewater_scheduler::Priority;
-use tidewater_storage::{Disk, Folder, Options, Store};
-use tidewater_validator::{Contact, Input, Readiness};
-use tokio::runtime::{Builder, Runtime};
-use tokio::sync::watch;
+use tidewater_validator::{Input, Readiness};
+use tokio::runtime::Runtime;
 
-use crate::archiving::Archiving;
-use crate::clients::admission::AdmissionDriver;
+pub(crate) use self::start::open_store;
+use self::start::{Start, Voter};
 use crate::clients::backend::NodeBackend;
-use crate::clients::queries::{Progress, Queries};
-use crate::clock::Clock;
-use crate::identity::{Identity, newest_trusted_handover, store_trusted_handovers};
-use crate::mailboxes::Mailboxes;
-use crate::parts::{Parts, guests_of};
-use crate::peers::evidence::EvidenceLocker;
-use crate::peers::roster::Rosters;
-use crate::ports::Ports;
-use crate::reports::turn_file::TurnFile;
-use crate::signer::Signer;
-use crate::threads::{self, Core, Decoder, Machines, ThreadGroup};
-use crate::{Custody, Hooks, MemoryPlan, NodeConfig, NodeError, WrapMachine, reports};
+use crate::parts::Parts;
+use crate::threads::{self, ThreadGroup};
+use crate::{Hooks, NodeConfig, NodeError, reports};
 
 /// How often a stop looks whether it may go on.
 const DRAIN_INTERVAL: Duration = Duration::from_millis(20);
@@ -50,85 +39,22 @@ impl Node {
         Self::start_with(config, hooks, || Ok(())).map(|(node, ())| node)
     }
 
-    /// Also runs `before_joining` inside the runtime, once recovery is over.
+    /// Also runs `when_recovered` inside the runtime, once recovery is over.
     pub(crate) fn start_with<T>(
         config: &NodeConfig,
         hooks: Hooks,
-        before_joining: impl FnOnce() -> std::io::Result<T>,
+        when_recovered: impl FnOnce() -> std::io::Result<T>,
     ) -> Result<(Self, T), NodeError> {
-        let ((mut identity, mut opening), newest) = (Identity::read(config)?, hooks.newest_version);
-        opening.wrap = Some(hooks.first_ledger);
-        let founding = identity.seat_in(Epochs::new(identity.founders.clone()));
-        // The folder's lock comes before the ports, because it tells a second process more.
-        let folder = Arc::new(Folder::open(&config.data)?);
-        let disk = (hooks.disk)(folder, &founding.committee, founding.me());
-        let custody = Custody::at_start(config, identity.keyring.first(), hooks.may_lack_signer)?;
-        let memory = plan_memory(&disk, &identity, config, opening.count)?;
-        let runtime = client_runtime(config).map_err(NodeError::System)?;
-        let mailboxes = Arc::new(Mailboxes::new(config.resources.planned_cores()));
-        let ports = runtime.block_on(Ports::bind(config, &memory.sizes, &mailboxes))?;
+        let (mut start, wrap_backend) = Start::new(config, hooks);
+        let Voter { mut group, runtime, parts, api, admin, cutter, keeper } = start.recover()?;
+        let made = runtime.block_on(async { when_recovered() }).map_err(NodeError::System)?;
+        spawn_ledger_threads(&mut group, cutter, keeper, config)?;
 
-        let store = open_store(disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
-        let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
-        let (loss, recall) = identity.recall_loss(config, &store, &*archiving.objects, &custody)?;
-        let recover = || archiving.recover(&identity, &opening, identity.undone(Some(&loss)));
-        let Replica { mut restored, votes, writer, executor, reader, cutter, keeper } =
-            reports::telling_of_a_replay(&ports.admin, &archiving.history, recover)?;
-        identity.go_by(loss, config, &store, &*archiving.objects)?;
-        let seat = Arc::new(identity.seat_in(reader.epochs()));
-        let guests = guests_of(&seat, &reader).len();
-        let (committee, me, metrics) = (seat.committee.clone(), seat.me(), Arc::default());
-        let evidence = EvidenceLocker::open(disk, &committee).map_err(NodeError::System)?;
-        let clocks = (hooks.steady_clock, hooks.wall_clock);
-        let clock = Arc::new(Clock::new(clocks, &restored, &seat, config.confirmed_date));
-        let turn = TurnFile::open(&config.data, clock.now().ledger)?;
-        restored.carryover.hold_turn_until(turn.ends_at().map(|it| clock.now().uptime_at(it)));
-        let mut machines = machines(config, hooks.machine, newest);
-        let memory = memory.for_epoch(&seat.epochs, guests, restored.executed_timestamp);
-        let machine = machines.make(&seat, &memory, restored, clock.now());
-
-        let made = runtime.block_on(async { before_joining() }).map_err(NodeError::System)?;
-        let signer = Signer::connect(custody, recall, &seat, &mailboxes, &metrics)?;
-        let (publisher, progress) = watch::channel(Progress::at_start());
-        let queries = Queries::new(reader, progress, config, &clock, &mailboxes, runtime.handle());
-        let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };
-        let rosters = Rosters::new(&identity.genesis, &config.peers);
-        let roster = rosters.make(&seat, &[], &memory.sizes);
-        let links = threads::connect(roster, &config.peers, ports.peers, &memory.sizes, decoder)?;
-        let parts = Arc::new(Parts {
-            admission: AdmissionDriver::new(&memory, &queries, &mailboxes, &metrics, newest),
-            identity,
-            newest_version: newest,
-            seat: RwLock::new(seat),
-            rosters,
-            roster: Mutex::new(None),
-            executor: Mutex::new(executor),
-            memory: RwLock::new(memory),
-            max_client_connections: ports.api.max_connections(),
-            api_certificate: ports.api.certificate(),
-            current_as_of: watch::Sender::default(),
-            covered_as_of: watch::Sender::default(),
-            clock,
-            mailboxes,
-            metrics,
-            links,
-            evidence,
-            signer: signer.into(),
-            turn,
-            queries,
-            store,
-            archiving,
-        });
-        parts.update_roster()?;
-
-        let mut group = ThreadGroup::new(parts.clone());
-        group.spawn("core", |parts| Core::new((machine, machines), parts, publisher).run())?;
-        spawn_disk_threads(&mut group, votes, writer, cutter, keeper, config)?;
-        spawn_workers(&mut group, parts.mailboxes.workers.count)?;
-
-        let backend = (hooks.backend)(Arc::new(NodeBackend(parts.clone())), &committee, me);
-        runtime.spawn(ports.api.serve(backend, std::future::pending()));
-        let admin_runtime = reports::serve(ports.admin, config, &parts)?;
+        let seat = parts.seat();
+        let backend =
+            wrap_backend(Arc::new(NodeBackend(parts.clone())), &seat.committee, seat.me());
+        runtime.spawn(api.serve(backend, std::future::pending()));
+        let admin_runtime = reports::serve(admin, config, &parts)?;
         log_start(config, &parts);
         Ok((Self { group, runtime, admin_runtime, parts }, made))
     }
@@ -165,7 +91,8 @@ impl Node {
         self.parts.turn.on_stop()?;
         let (signer, seat) = (self.parts.signer.clone(), self.parts.seat());
         let genesis = self.parts.identity.genesis.clone();
-        let (synced, archiving) = (self.parts.store.sync(), self.parts.archiving.clone());
+        let (synced, archiving) =
+            (self.parts.store.sync_for_a_stop(), self.parts.archiving.clone());
         let readiness = self.parts.queries.progress.borrow().status.readiness;
         // Clients and peers should turn elsewhere at once.
         drop((self.runtime, self.parts));
@@ -192,47 +119,27 @@ fn log_start(config: &NodeConfig, parts: &Parts) {
     );
 }
 
-/// Plans for the newest configuration that it knows. The setting must fit that one or that of
-/// genesis: a network that has amended itself beyond our setting still needs us.
-fn plan_memory(
-    disk: &Arc<dyn Disk>,
-    identity: &Identity,
-    config: &NodeConfig,
-    accounts: usize,
-) -> Result<MemoryPlan, NodeError> {
-    let secret = identity.keyring.first().storage_secret();
-    let stored = Store::newest_handover(disk.clone(), identity.of_folder(), &secret)?;
-    let trusted = config.trusted_handovers.as_deref().map(newest_trusted_handover).transpose()?;
-    let known = stored
-        .iter()
-        .map(|it| &it.statement)
-        .chain(trusted.iter().flatten().map(|it| &it.statement));
-    let founding = identity.founders.configuration();
-    let current = known.max_by_key(|it| it.epoch).map_or(founding, |it| &it.configuration);
-    let memory = MemoryPlan::fit(config, current, accounts);
-    if MemoryPlan::fit(config, founding, accounts).check(founding).is_err() {
-        memory.check(current)?;
-    }
-    Ok(memory)
-}
-
-fn machines(config: &NodeConfig, wrap: WrapMachine, newest_version: u32) -> Machines {
-    let join_lead = Duration::from_secs(config.snapshots.join_lead_s.into());
-    let settings = tidewater_validator::Config { join_lead, ..Default::default() };
-    Machines { settings, wrap, newest_version, signer: Contact::Unheard }
-}
-
-fn spawn_disk_threads(
+/// What it takes to store, vouch and vote, besides the core. None of these waits for the ledger.
+fn spawn_voting_threads(
     group: &mut ThreadGroup,
-    votes: VoteWriter,
-    writer: LogWriter,
-    mut cutter: Cutter,
-    keeper: Keeper,
+    (votes, writer): (VoteWriter, LogWriter),
+    worker_count: usize,
     config: &NodeConfig,
 ) -> Result<(), NodeError> {
     group.spawn("votes", |parts| threads::persist_votes(parts, votes))?;
     let cores = config.resources.planned_cores();
     group.spawn_at(Priority::of_log(cores), "log", |parts| threads::write_log(parts, writer))?;
+    group.spawn_at(Priority::Bulk, "serve", move |parts| threads::serve(parts, cores))?;
+    group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
+    (0..worker_count).try_for_each(|_| group.spawn_at(Priority::Bulk, "worker", threads::work))
+}
+
+fn spawn_ledger_threads(
+    group: &mut ThreadGroup,
+    mut cutter: Cutter,
+    keeper: Keeper,
+    config: &NodeConfig,
+) -> Result<(), NodeError> {
     let (line, ready) = std::sync::mpsc::sync_channel(Prepared::AT_ONCE - 1);
     for line in std::iter::repeat_n(Arc::new(Mutex::new(line)), Prepared::AT_ONCE) {
         group.spawn("prepare", move |parts| threads::prepare(parts, &line))?;
@@ -257,63 +164,7 @@ fn spawn_disk_threads(
         group.spawn_at(Priority::Upkeep, "archive", move |parts| threads::archive(parts, began))?;
     }
     group.spawn_at(Priority::Upkeep, "signposts", threads::put_up_signposts)?;
-    group.spawn_at(Priority::Bulk, "serve", move |parts| threads::serve(parts, cores))?;
-    Ok(())
-}
-
-fn spawn_workers(group: &mut ThreadGroup, count: usize) -> Result<(), NodeError> {
-    group.spawn("receipts", |parts| parts.admission.hand_out_receipts())?;
-    group.spawn("membership", threads::tend_membership)?;
-    (0..count).try_for_each(|_| group.spawn_at(Priority::Bulk, "worker", threads::work))
-}
-
-fn client_runtime(config: &NodeConfig) -> std::io::Result<Runtime> {
-    let cores = config.resources.planned_cores().ceil() as usize;
-    let (api_threads, started) = ((cores / 4).clamp(1, 4), AtomicUsize::new(0));
-    let name = move || if started.fetch_add(1, Relaxed) < api_threads { "api" } else { "read" };
-    Builder::new_multi_thread()
-        .thread_name_fn(move || name().into())
-        .on_thread_start(|| {
-            if std::thread::current().name() == Some("read") {
-                Priority::Bulk.assume();
-            }
-        })
-        .worker_threads(api_threads)
-        // Each client's quota bounds its reads. A common limit would make one wait for another.
-        .max_blocking_threads(usize::from(u16::MAX))
-        // A thread that ended would take its time out of the CPU metrics.
-        .thread_keep_alive(Duration::from_secs(365 * 24 * 3600))
-        .enable_all()
-        .build()
-}
-
-pub(crate) fn open_store(
-    disk: Arc<dyn Disk>,
-    identity: &Identity,
-    config: &NodeConfig,
-    cache_bytes: usize,
-) -> Result<Store, NodeError> {
-    let keys = identity.keyring.first();
-    let secret = keys.storage_secret();
-    let max_scrub_age = Duration::from_secs(config.scrub.max_age_s.get().into());
-    /// These keep any disk busy, and each holds up to a segment.
-    const MOST_START_THREADS: f64 = 16.0;
-    // Half of them are waiting for the disk at any moment.
-    let start_threads =
-        (2.0 * config.resources.planned_cores()).ceil().min(MOST_START_THREADS) as usize;
-    let options = Options {
-        cache_bytes,
-        secret,
-        max_scrub_age,
-        start_threads,
-        ..config.archive.store_options()
-    };
-    let store = Store::open(disk, identity.of_folder(), options)?;
-    tracing::info!(recovery = ?store.recovery(), "opened the data folder");
-    if let Some(path) = &config.trusted_handovers {
-        store_trusted_handovers(path, identity, &store)?;
-    }
-    Ok(store)
+    group.spawn("membership", threads::tend_membership)
 }
 
 #[cfg(test)]

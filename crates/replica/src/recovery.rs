@@ -1,6 +1,6 @@
 //! Starting from whatever the disk holds.
 //!
-//! The newest intact checkpoint is loaded here. The blocks after it are handed to the validator,
+//! The newest intact checkpoint is loaded here, or left for a [`Loader`]. The blocks after it are handed to the validator,
 //! which has them executed like any others, and fetches from its peers whatever is missing or lies
 //! beyond the first damage. Only blocks that have left the write log are [replayed](crate::replay)
 //! before that.
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use tidewater_history::{Checkpoint, History};
 use tidewater_protocol::{Commit, Committee, CutNumber, Epochs, Height, Verified};
-use tidewater_storage::{Error, Store, Uncommitted, VotingEntry};
+use tidewater_storage::{Error, Store, Uncommitted, VotingEntry, VotingLog};
 use tidewater_validator::Restored;
 
 use crate::checkpoint::{self, Checkpoints, LoadError, State};
@@ -21,7 +21,7 @@ use crate::uncut::Uncut;
 use crate::upcoming::{PARTS_OF_CACHE, Upcoming};
 use crate::writer::Durable;
 use crate::{
-    Cutter, Executor, Keeper, LogWriter, Opening, OpeningCheck, Reader, VoteWriter, replay,
+    Cutter, Executor, Keeper, Loader, LogWriter, Opening, OpeningCheck, Reader, VoteWriter, replay,
 };
 
 /// A recovered replica, to be taken apart.
@@ -51,8 +51,7 @@ impl Replica {
         founders: Arc<Committee>,
         opening: &dyn Opening,
     ) -> Result<Self, Error> {
-        Recovery { store, history, founders, opening, will_run: false, longest_replay_bytes: None }
-            .run()
+        Recovery { will_run: false, ..Recovery::new(store, history, founders, opening, None) }.run()
     }
 
     /// The same for a validator that is about to run. If it would have to replay more than
@@ -64,7 +63,24 @@ impl Replica {
         opening: &dyn Opening,
         longest_replay_bytes: Option<u64>,
     ) -> Result<Self, Error> {
-        Recovery { store, history, founders, opening, will_run: true, longest_replay_bytes }.run()
+        Recovery::new(store, history, founders, opening, longest_replay_bytes).run()
+    }
+
+    /// The same, but if the newest checkpoint and the write log seem to be all that it needs, the ledger
+    /// is left to load later. The validator can vote meanwhile.
+    pub fn open_to_vote(
+        store: Store,
+        history: Arc<History>,
+        founders: Arc<Committee>,
+        opening: &dyn Opening,
+        longest_replay_bytes: Option<u64>,
+    ) -> Result<(Self, Option<Loader>), Error> {
+        let recovery = Recovery::new(store, history, founders, opening, longest_replay_bytes);
+        match recovery.without_the_ledger() {
+            Ok(Some((replica, loader))) => Ok((replica, Some(loader))),
+            Ok(None) | Err(Error::Forked(_)) => Ok((recovery.run()?, None)),
+            Err(error) => Err(error),
+        }
     }
 
     /// Whether there are peers, and the last run has not waited for them in vain.
@@ -91,9 +107,47 @@ struct Recovery<'a> {
     opening: &'a dyn Opening,
     will_run: bool,
     longest_replay_bytes: Option<u64>,
+    /// How many the table had, before any checkpoint added its own.
+    known_cuts: u64,
 }
 
-impl Recovery<'_> {
+impl<'a> Recovery<'a> {
+    fn new(
+        store: Store,
+        history: Arc<History>,
+        founders: Arc<Committee>,
+        opening: &'a dyn Opening,
+        longest_replay_bytes: Option<u64>,
+    ) -> Self {
+        let known_cuts = history.table().count();
+        Self { store, history, founders, opening, will_run: true, longest_replay_bytes, known_cuts }
+    }
+
+    /// `None` if anything would have to be executed before the validator starts.
+    fn without_the_ledger(&self) -> Result<Option<(Replica, Loader)>, Error> {
+        let Self { store, history, founders, .. } = self;
+        let epochs = Epochs::assume(founders.clone(), store.handovers());
+        let checkpoints = Checkpoints::read(store)?;
+        let newest = checkpoints.up_to(Height(u64::MAX)).into_iter().next();
+        let state = newest
+            .filter(|_| Doubts::load(store, history).lost().is_empty())
+            .and_then(|it| checkpoint::outline(history, &it, Some(epochs.newest())).ok());
+        if state.is_none() {
+            return Ok(None);
+        }
+        let (votes, later_votes) = Votes::read(store)?;
+        let begun = self.begin((checkpoints, state), &epochs, &later_votes, false)?;
+        let (shared, .., anchor) = &begun;
+        if early_blocks_in_the_log(shared, &epochs).is_some() || replay::goal(shared).is_some() {
+            return Ok(None);
+        }
+        if let Some(anchor) = anchor {
+            unless_fatal(store_if_lacking(store, anchor))?;
+        }
+        let loader = Loader(shared.clone());
+        Ok(Some((self.finish(begun, votes, Height(0), None)?, loader)))
+    }
+
     fn run(&self) -> Result<Replica, Error> {
         match self.attempt(false) {
             // Only its checkpoints tell which release has upgraded an early network.
@@ -104,15 +158,12 @@ impl Recovery<'_> {
 
     fn attempt(&self, voids_early_declarations: bool) -> Result<Replica, Error> {
         let &Self { ref store, ref history, ref founders, opening, will_run, .. } = self;
-        let (voting_log, voting_history) = store.open_voting_log()?;
-        let mut votes = voting_history.entries;
-        let voting_records = take_votes(&mut votes, store.epoch());
+        let (votes, later_votes) = Votes::read(store)?;
         let epochs = Epochs::assume(founders.clone(), store.handovers());
-        let known_cuts = history.table().count();
         let longest =
             self.longest_replay_bytes.filter(|_| Replica::may_turn_to_peers(store, founders));
         let prefers_peers = |from| longest.is_some_and(|it| replay::is_long(history, from, it));
-        let begin = |loaded| self.begin(loaded, &epochs, &votes, voids_early_declarations);
+        let begin = |loaded| self.begin(loaded, &epochs, &later_votes, voids_early_declarations);
         // A conversion carries on from checkpoints that have no proof of commit.
         let newest = epochs.newest().as_ref();
         let ordering = Some(newest).filter(|it| will_run || !it.configuration().is_former());
@@ -143,15 +194,25 @@ impl Recovery<'_> {
                 (shared, executor, cutter, anchor) = load()?;
             }
         }
+        self.finish((shared, executor, cutter, anchor), votes, left_to_peers, unreplayed)
+    }
 
+    fn finish(
+        &self,
+        (shared, executor, cutter, anchor): Begun,
+        Votes { voting_log, voting_records }: Votes,
+        left_to_peers: Height,
+        unreplayed: Option<Height>,
+    ) -> Result<Replica, Error> {
         let restored = restored_at(&shared, &cutter, anchor)?;
         shared.follow_duty();
-        let start = Start { can_read_opening: opening.check().into(), left_to_peers, unreplayed };
+        let can_read_opening = self.opening.check().into();
+        let start = Start { can_read_opening, left_to_peers, unreplayed };
         Ok(Replica {
             restored: Restored {
                 voting_records,
                 // Our own checkpoints are never ahead of our table.
-                has_just_joined: history.table().count() > known_cuts,
+                has_just_joined: self.history.table().count() > self.known_cuts,
                 ..restored
             },
             votes: VoteWriter::new(shared.clone(), voting_log),
@@ -172,10 +233,10 @@ impl Recovery<'_> {
         voids_early_declarations: bool,
     ) -> Result<Begun, Error> {
         let Self { store, history, founders, opening, .. } = self;
-        let State { mut ledger, tail, recent, anchor, own_past, files } =
+        let State { ledger, tail, recent, anchor, own_past, files } =
             state.map_or_else(|| opening.ledger(founders).map(State::at_genesis), Ok)?;
         if voids_early_declarations {
-            ledger.void_early_movers_declarations();
+            ledger.write().void_early_movers_declarations();
         }
         unless_fatal(history.table().adopt(&tail))?;
         let shared = Arc::new(Shared {
@@ -184,8 +245,8 @@ impl Recovery<'_> {
             durable: Durable::new(epochs.clone()),
             outlook: Default::default(),
             findings: Findings::new(own_past),
-            uncut: Uncut::after(CutNumber(tail.count()), *ledger.head()).into(),
-            ledger: ledger.into(),
+            uncut: Uncut::after(CutNumber(tail.count()), ledger.head()).into(),
+            ledger,
             turn: Default::default(),
             upcoming: Upcoming::new(store.options().cache_bytes / PARTS_OF_CACHE),
             fresh: Default::default(),
@@ -199,6 +260,21 @@ impl Recovery<'_> {
 }
 
 type Begun = (Arc<Shared>, Executor, Cutter, Option<Commit>);
+
+/// The voting log, with what it holds of the newest epoch.
+struct Votes {
+    voting_log: VotingLog,
+    voting_records: Vec<Vec<u8>>,
+}
+
+impl Votes {
+    /// Also gives the entries of later epochs.
+    fn read(store: &Store) -> Result<(Self, Vec<VotingEntry>), Error> {
+        let (voting_log, mut history) = store.open_voting_log()?;
+        let voting_records = take_votes(&mut history.entries, store.epoch());
+        Ok((Self { voting_log, voting_records }, history.entries))
+    }
+}
 
 /// Replays up to each cut whose files of state nobody could supply (W17).
 fn remake_lost_state(
@@ -239,13 +315,15 @@ fn restored_at(
     anchor: Option<Commit>,
 ) -> Result<Restored, Error> {
     let (head, recent) = (shared.head(), cutter.recent());
-    let Uncommitted { headers: unexecuted_batches, is_complete } =
-        unless_fatal(shared.store.uncommitted_batches(recent, head.timestamp))?.unwrap_or_default();
     let commit = anchor.map(|Commit { blocks, proof }| {
         let later = blocks.into_iter().filter(|block| block.height() > head.height);
         Verified::assume(Commit { blocks: recent.iter().cloned().chain(later).collect(), proof })
     });
     let restored = restore(shared, commit)?;
+    let later = restored.blocks().filter(|block| block.height() > head.height);
+    let Uncommitted { headers: unexecuted_batches, is_complete } =
+        unless_fatal(shared.store.unexecuted_batches(recent, later, head.timestamp))?
+            .unwrap_or_default();
     Ok(Restored { unexecuted_batches, is_partial: restored.is_partial || !is_complete, ..restored })
 }
 

@@ -17,10 +17,7 @@ pub(crate) fn restore(
     checkpoints_commit: Option<Verified<Commit>>,
 ) -> Result<Restored, Error> {
     let (store, epochs) = (&shared.store, shared.durable.epochs().clone());
-    let (head, handover) = {
-        let ledger = shared.ledger.read();
-        (*ledger.head(), ledger.head_handover())
-    };
+    let (head, handover) = (shared.head(), shared.ledger.head_handover());
     compare_with_next_handover(shared)?;
     let lasts = epochs.handovers_after(Epoch(0)).iter().map(|it| it.statement.last);
     let mut restored = Restored {
@@ -41,10 +38,8 @@ pub(crate) fn restore(
 /// H10: the ledger must not have run past the end of its epoch, nor the disk hold another last block.
 /// A fork that ends below that block is found when the true blocks do not extend it.
 fn compare_with_next_handover(shared: &Shared) -> Result<(), Error> {
-    let (head, epoch) = {
-        let ledger = shared.ledger.read();
-        (*ledger.head(), ledger.governance().epoch())
-    };
+    let (head, governance) = shared.ledger.head_and_governance();
+    let epoch = governance.epoch();
     let next = shared.durable.epochs().handovers_after(epoch).first().map(|it| it.statement.last);
     let Some(last) = next else { return Ok(()) };
     let stored = unless_fatal(shared.store.block(last.height))?.flatten();

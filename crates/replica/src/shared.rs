@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_history::History;
-use tidewater_ledger::Ledger;
 use tidewater_protocol::{BlockResults, CertifiedResults, Height};
 use tidewater_storage::{Error, Store};
 
@@ -14,6 +13,7 @@ use crate::coding::Coding;
 use crate::doubts::Doubts;
 use crate::fresh::FreshBlocks;
 use crate::keeper::Outlook;
+use crate::loading::LedgerCell;
 use crate::repair::Findings;
 use crate::uncut::Uncut;
 use crate::upcoming::Upcoming;
@@ -31,7 +31,7 @@ pub(crate) struct Shared {
     pub findings: Findings,
 
     /// The executor's, which writes it one batch at a time. The cutter only unpins it.
-    pub ledger: RwLock<Ledger>,
+    pub ledger: LedgerCell,
     /// Held by the executor for a whole block, and by the cutter for one piece of a checkpoint.
     /// The ledger's own lock is released after each batch, for readers. Without this one, the
     /// cutter would take it each time, and execution would advance one batch for each piece.
@@ -53,11 +53,11 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn head(&self) -> BlockResults {
-        *self.ledger.read().head()
+        self.ledger.head()
     }
 
     pub fn executed_height(&self) -> Height {
-        self.ledger.read().head().height
+        self.head().height
     }
 
     /// What a read found.

@@ -29,6 +29,9 @@ pub struct Options {
     pub max_scrub_age: Duration,
     /// How many threads a start reads with. With one, it reads in a fixed order.
     pub start_threads: usize,
+    /// Whether opening reads every record, and so finds all damage. Otherwise it goes by the lists that
+    /// closed segments end with, and leaves that to the first review (W15).
+    pub reads_whole_log: bool,
     /// Keys the checksums of a new data folder, so that nobody else can forge a record.
     pub secret: [u8; 32],
 }
@@ -47,6 +50,7 @@ impl Default for Options {
             copies_outlast_deadlines: true,
             max_scrub_age: Duration::from_secs(30 * 24 * 3_600),
             start_threads: 1,
+            reads_whole_log: true,
             secret: [0; 32],
         }
     }

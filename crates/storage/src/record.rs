@@ -28,10 +28,11 @@ pub enum Kind {
     Handover = 17,
     Seal = 18,
     Checkpoint = 19,
+    Contents = 20,
 }
 
 impl Kind {
-    const LAST: u8 = Self::Checkpoint as u8;
+    const LAST: u8 = Self::Contents as u8;
 }
 
 /// What a record is found by.

@@ -124,12 +124,17 @@ impl RecordWriter {
         self.size_bytes
     }
 
+    /// What [`Self::append`] pads to a multiple of.
+    pub fn alignment_bytes(&self) -> usize {
+        self.file.file.alignment_bytes()
+    }
+
     /// Appends all of `records`, or on a full disk none of them.
     ///
     /// The write is padded to the disk's alignment, so no later one touches its blocks: a torn
     /// write cannot harm what was synced before it.
     pub fn append(&mut self, records: &[&Record]) -> Result<Vec<Extent>, Error> {
-        self.append_aligned(records, self.file.file.alignment_bytes())
+        self.append_aligned(records, self.alignment_bytes())
     }
 
     /// The same, but padded to a multiple of `alignment_bytes`.

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{BlockResults, Governance, Position, Timestamp};
+use tidewater_protocol::{BlockResults, Governance, Handover, Position, Timestamp};
 
 pub use self::capture::Capture;
 pub(crate) use self::capture::Changed;
@@ -25,6 +25,7 @@ pub use self::load::Malformed;
 use self::roll::{Mark, Roll, Rolls};
 pub use self::write::{Progress, Writing};
 use crate::cuts::Cuts;
+use crate::epochs::handover_after;
 use crate::rows::AccountKey;
 use crate::table::RowNumber;
 use crate::{Bucket, Fingerprint, varint};
@@ -87,6 +88,17 @@ impl<F> Layout<F> {
     /// The block whose state it holds.
     pub fn head(&self) -> &BlockResults {
         &self.summary.head
+    }
+
+    /// What is in force and what is pending, after that block.
+    pub fn governance(&self) -> &Arc<Governance> {
+        &self.summary.governance
+    }
+
+    /// The handover, if that block is the last of its epoch.
+    pub fn handover(&self) -> Option<Handover> {
+        let Summary { head, governance, cuts, .. } = &self.summary;
+        handover_after(head, governance, cuts)
     }
 
     /// The names of its files, oldest first.

@@ -192,6 +192,7 @@ impl<'a> Core<'a> {
     /// Replaces the machine. The ledger, the store, the links and the waiting clients all stay.
     fn enter_epoch(&mut self, carryover: Carryover) -> Result<(), Stop> {
         let (parts, began) = (self.parts, Instant::now());
+        parts.queries.reader.await_ledger().then_some(()).ok_or(Stop::Asked)?;
         self.note_refutation(&self.machine.status());
         let restored = parts.executor.lock().enter_epoch(carryover)?;
         if let Contact::Present(mark) | Contact::Away(mark) = &self.machines.signer {

@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_history::{Checkpoint, Description, FileId, History, Tail};
-use tidewater_ledger::{Ledger, Malformed};
+use tidewater_ledger::{Layout, Ledger, Malformed};
 use tidewater_protocol::{Block, BlockResults, Commit, Committee, Cut};
 use tidewater_storage::{Error, Options};
 
 use super::{Files, Root};
+use crate::loading::LedgerCell;
 
 /// What a replica starts from.
 pub(crate) struct State {
-    pub ledger: Ledger,
+    pub ledger: LedgerCell,
     /// Up to the ledger's cut.
     pub tail: Tail,
     /// From a batch lifetime before the ledger's block, to that block.
@@ -27,7 +28,7 @@ pub(crate) struct State {
 impl State {
     pub fn at_genesis(ledger: Ledger) -> Self {
         let (tail, recent, anchor, own_past, files) = Default::default();
-        Self { ledger, tail, recent, anchor, own_past, files }
+        Self { ledger: ledger.into(), tail, recent, anchor, own_past, files }
     }
 }
 
@@ -49,6 +50,18 @@ pub(crate) fn load(
     checkpoint: &Checkpoint,
     newest: Option<&Committee>,
 ) -> Result<State, LoadError> {
+    let state = outline(history, checkpoint, newest)?;
+    let layout = &state.files.as_ref().expect("a checkpoint has files").ledger;
+    let ledger = load_ledger(options, layout, |file| history.read_state(file))?;
+    Ok(State { ledger: ledger.into(), ..state })
+}
+
+/// The same, but the ledger is left for a [`Loader`](crate::Loader).
+pub(crate) fn outline(
+    history: &History,
+    checkpoint: &Checkpoint,
+    newest: Option<&Committee>,
+) -> Result<State, LoadError> {
     let Description { manifest, anchor } = &checkpoint.description;
     let verify = |newest| anchor.clone()?.verify(newest).ok().map(|it| it.into_inner());
     let open = newest.filter(|it| manifest.head.height > it.root().height);
@@ -62,9 +75,16 @@ pub(crate) fn load(
         let blocks: Vec<Arc<Block>> = read(history, file)?;
         recent.extend(blocks.into_iter().filter(|block| block.height() >= first_recent));
     }
-    let read = |&file: &FileId| history.read_state(file).map_err(LoadError::from);
-    let ledger = options.on_start_threads(|| Ledger::load(&files.ledger, read))?;
+    let ledger = files.ledger.clone().into();
     Ok(State { ledger, tail, recent, anchor, own_past: checkpoint.own_past, files: Some(files) })
+}
+
+pub(crate) fn load_ledger<B: AsRef<[u8]>>(
+    options: &Options,
+    layout: &Layout<FileId>,
+    read: impl Fn(FileId) -> Result<B, Error> + Sync,
+) -> Result<Ledger, LoadError> {
+    options.on_start_threads(|| Ledger::load(layout, |&file| Ok(read(file)?)))
 }
 
 fn read<T: BorshDeserialize>(history: &History, file: FileId) -> Result<T, LoadError> {

@@ -13,5 +13,5 @@ pub(crate) use tidewater_history::{Files, Root};
 
 pub(crate) use self::archived::take_from_archive;
 pub(crate) use self::kept::Checkpoints;
-pub(crate) use self::load::{LoadError, State, load};
+pub(crate) use self::load::{LoadError, State, load, load_ledger, outline};
 pub(crate) use self::take::{STEP_BYTES, Step, Taking, remake};

@@ -68,8 +68,8 @@ impl Shared {
     pub fn follow_duty(&self) {
         let newest = self.durable.epochs().newest().clone();
         let (epoch, size) = (newest.epoch(), newest.size());
-        let (mut state, ledger) = (self.coding.0.lock(), self.ledger.read());
-        let governance = ledger.governance();
+        let mut state = self.coding.0.lock();
+        let (head, governance) = self.ledger.head_and_governance();
         let Some(coding) = governance.coding() else {
             // Execution is behind the vote, and pieces may be all that is left of the blocks before it.
             if newest.configuration().codes_history() {
@@ -77,11 +77,10 @@ impl Shared {
             }
             return;
         };
-        let duty = governance.duty(&state.link_keys, ledger.head().timestamp);
+        let duty = governance.duty(&state.link_keys, head.timestamp);
         let deal = (governance.epoch() == epoch).then(|| coding.deal().to_vec());
         let amendment = governance.pending_amendment().map(|it| it.hash);
         state.epoch = governance.epoch();
-        drop(ledger);
         self.history.gatherer().set_deal(&deal.unwrap_or(vec![PieceSet::default(); size]));
         if !state.duty.pieces.covers(duty.pieces) {
             // The review answers for these cuts, but it knows only those in the table.

@@ -114,12 +114,17 @@ impl Reader {
 
     /// What is in force and what is pending, after the last executed block.
     pub fn governance(&self) -> Arc<Governance> {
-        self.shared.ledger.read().governance().clone()
+        self.shared.ledger.head_and_governance().1
     }
 
     /// The last executed block. Its `next_position` is the length of the log.
     pub fn head(&self) -> BlockResults {
-        *self.shared.ledger.read().head()
+        self.shared.head()
+    }
+
+    /// Waits for the [`Loader`](crate::Loader), if there is one, and says whether it has succeeded.
+    pub fn await_ledger(&self) -> bool {
+        self.shared.ledger.wait()
     }
 
     /// How much of each currency's room is taken (E20).

@@ -1,12 +1,13 @@
 //! The write log: recent records by key, whatever they hold.
 //!
 //! The newest record under a key is the one that counts, which is how damage is repaired. Records
-//! become durable in the order in which they were handed in, so a crash leaves a prefix. The log is
-//! short, so its index is only in memory, and a start reads all of it.
+//! become durable in the order in which they were handed in, so a crash leaves a prefix. The index is
+//! only in memory, and a start makes it anew from the [`contents`] of the segments.
 //!
 //! Readers take no lock that is ever held across a write to the disk.
 
 mod checking;
+mod contents;
 mod index;
 mod reading;
 mod recovery;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 
+use self::contents::OpenSegment;
 use self::index::Index;
 pub use self::recovery::Recovery;
 use self::segments::Segments;
@@ -34,7 +36,7 @@ pub struct Log {
     options: Options,
     segments: Segments,
     /// Writes the open segment, which is only created when there is something to write.
-    writer: Mutex<Option<RecordWriter>>,
+    writer: Mutex<Option<OpenSegment>>,
     state: RwLock<State>,
 }
 
@@ -84,21 +86,29 @@ impl Log {
             return Ok(());
         }
         self.require_room(&group, frees_space)?;
-        let writer = match slot.take() {
-            Some(writer) => slot.insert(writer),
-            None => slot.insert(self.create_open_segment()?),
+        let OpenSegment { writer, contents } = match slot.take() {
+            Some(segment) => slot.insert(segment),
+            None => slot.insert(OpenSegment::new(self.create_open_segment()?)),
         };
         let extents = writer.append(&group)?;
         writer.sync()?;
 
+        contents.extend(group.iter().map(|record| record.key).zip(extents.iter().copied()));
+        self.state.write().publish(&group, extents, staged.len());
         let is_segment_full = writer.size_bytes() >= self.options.segment_bytes;
-        let mut state = self.state.write();
-        state.publish(&group, extents, staged.len());
-        if is_segment_full {
-            state.open_segment += 1;
-            *slot = None;
-        }
-        Ok(())
+        if is_segment_full { self.close(&mut slot) } else { Ok(()) }
+    }
+
+    /// Makes all that is staged durable, and leaves no record for the next start to read.
+    pub fn close_segment(&self) -> Result<(), Error> {
+        self.write(&[])?;
+        self.close(&mut self.writer.lock())
+    }
+
+    fn close(&self, slot: &mut Option<OpenSegment>) -> Result<(), Error> {
+        let Some(segment) = slot.take() else { return Ok(()) };
+        self.state.write().open_segment += 1;
+        segment.close()
     }
 
     /// Releases and trimming are let into the votes' reserve, because they are how a disk gets room.

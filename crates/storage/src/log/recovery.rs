@@ -1,11 +1,11 @@
-//! Opening the log: every segment is read, so a start finds all damage by itself.
+//! Opening the log: each segment's records are taken from its list of them, or found by reading it.
 
 use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
 
-use super::Log;
 use super::segments::{FILE_PREFIX, Segments};
-use crate::record::{Key, Location};
+use super::{Log, contents};
+use crate::record::{Key, Kind, Location};
 use crate::scan::Scan;
 use crate::volume::Volume;
 use crate::{Error, Options};
@@ -17,6 +17,8 @@ pub struct Recovery {
     pub torn_bytes: u64,
     /// How many segments were read.
     pub scanned_segments: u64,
+    /// Of how many only the list of records was.
+    pub listed_segments: u64,
     /// How many records, and stretches without a readable header, failed their checksums.
     pub damaged_places: usize,
 }
@@ -34,12 +36,16 @@ impl Log {
             writer: Mutex::default(),
             state: RwLock::default(),
         };
-        let scan = |segment: &u64| log.scan(*segment, Some(segment) == numbers.last());
+        let scan = |&segment: &u64| match log.list(segment)? {
+            Some(listed) => Ok(listed),
+            None => log.scan(segment, Some(&segment) == numbers.last()),
+        };
         let scan_all = || numbers.par_iter().with_max_len(1).map(scan).collect();
         let scanned: Result<Vec<Scanned>, Error> = log.options.on_start_threads(scan_all);
         let (mut recovery, mut flawed) = (Recovery::default(), Vec::new());
         for (&segment, scanned) in numbers.iter().zip(scanned?) {
-            recovery.scanned_segments += 1;
+            recovery.scanned_segments += u64::from(!scanned.is_listed);
+            recovery.listed_segments += u64::from(scanned.is_listed);
             recovery.damaged_places += scanned.gap_count;
             recovery.torn_bytes += scanned.torn_bytes;
             let mut state = log.state.write();
@@ -57,6 +63,18 @@ impl Log {
         Ok((log, recovery))
     }
 
+    /// A segment with a list has no torn write, since all before the list had been synced.
+    fn list(&self, segment: u64) -> Result<Option<Scanned>, Error> {
+        if self.options.reads_whole_log {
+            return Ok(None);
+        }
+        Ok(contents::read(&self.segments.open(segment)?).map(|listed| {
+            let place = |(key, extent)| (key, Location { segment, extent }, true);
+            let records = listed.into_iter().map(place).collect();
+            Scanned { records, is_listed: true, gap_count: 0, torn_bytes: 0 }
+        }))
+    }
+
     /// Reads a segment, and cuts a torn write from the last.
     fn scan(&self, segment: u64, is_last: bool) -> Result<Scanned, Error> {
         let (file, mut torn_bytes) = (self.segments.open(segment)?, 0);
@@ -67,16 +85,23 @@ impl Log {
             file.cut(bytes.len() as u64)?;
         }
         let Scan { records, gaps, .. } = Scan::of(file.seal(), &bytes);
-        let records = records.into_iter().map(|found| {
+        let records = records.into_iter().filter(|found| found.header.key.kind != Kind::Contents);
+        let records = records.map(|found| {
             (found.header.key, Location { segment, extent: found.extent }, found.body.is_some())
         });
-        Ok(Scanned { records: records.collect(), gap_count: gaps.len(), torn_bytes })
+        Ok(Scanned {
+            records: records.collect(),
+            is_listed: false,
+            gap_count: gaps.len(),
+            torn_bytes,
+        })
     }
 }
 
 struct Scanned {
-    /// Each with whether its body is intact.
+    /// Each with whether its body is intact, as far as is known.
     records: Vec<(Key, Location, bool)>,
+    is_listed: bool,
     gap_count: usize,
     torn_bytes: u64,
 }

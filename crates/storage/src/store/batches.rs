@@ -1,10 +1,11 @@
 //! Batches, by digest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use borsh::BorshDeserialize;
+use rayon::prelude::*;
 use tidewater_protocol::{Batch, BatchDigest, BatchHeader, Block, Height, Timestamp};
 
 use super::Store;
@@ -14,6 +15,9 @@ use crate::record::{Key, Kind, Location, Record};
 
 /// A batch's header is at the start of its record, and is shorter than this.
 const HEADER_PREFIX_BYTES: u32 = 128;
+
+/// So many headers are read by one thread. Those that need the disk lie together, at the end.
+const HEADERS_AT_ONCE: usize = 32;
 
 /// The stored batches that no executed block names.
 #[derive(Debug, Default)]
@@ -99,14 +103,33 @@ impl Store {
         recent: &[Arc<Block>],
         time: Timestamp,
     ) -> Result<Uncommitted, Error> {
+        self.unexecuted_batches(recent, std::iter::empty(), time)
+    }
+
+    /// The same for a start. A header that one of the `later` blocks holds is not read again, so a
+    /// backlog costs no read for each of its batches.
+    pub fn unexecuted_batches<'a>(
+        &self,
+        recent: &[Arc<Block>],
+        later: impl Iterator<Item = &'a Arc<Block>>,
+        time: Timestamp,
+    ) -> Result<Uncommitted, Error> {
+        let named = later.flat_map(|block| block.batches());
+        let known = BTreeMap::from_iter(named.map(|header| (key(header.digest()), header)));
         let committed: BTreeSet<Key> = recent.iter().flat_map(|block| keys_in(block)).collect();
         let oldest = recent.first().filter(|block| block.height() > Height(1));
         let complete_from = oldest.map_or(Timestamp(0), |block| block.timestamp());
         let in_force = Key::numbered(Kind::Batch, time.0)..=Key::last_of(Kind::Batch);
         let mut found = Uncommitted { headers: Vec::new(), is_complete: true };
-        let stored = self.log.locate_all(in_force).into_iter();
-        for (key, location) in stored.filter(|(key, _)| !committed.contains(key)) {
-            let header = match self.header_at(key, location) {
+        let mut stored = self.log.locate_all(in_force);
+        stored.retain(|(key, _)| !committed.contains(key));
+        let read = |&(key, location): &(Key, Location)| match known.get(&key) {
+            Some(&&header) => Ok(Some(header)),
+            None => self.header_at(key, location),
+        };
+        let read_all = || stored.par_iter().with_max_len(HEADERS_AT_ONCE).map(read).collect();
+        for header in self.options().on_start_threads::<Vec<_>>(read_all) {
+            let header = match header {
                 Err(error) if !error.is_fatal() => None,
                 read => read?,
             };

@@ -127,6 +127,11 @@ impl Store {
         self.log.write(&[])
     }
 
+    /// The same before a stop, so that the next start need read no segment.
+    pub fn sync_for_a_stop(&self) -> Result<(), Error> {
+        self.log.close_segment()
+    }
+
     /// Syncs, and gives back the space of released batches. Call it a few times a second.
     pub fn maintain(&self) -> Result<(), Error> {
         // This is what makes room, so a full disk must not skip it.
