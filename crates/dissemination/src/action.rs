@@ -21,6 +21,8 @@ pub enum Action {
         /// What.
         message: Message,
     },
+    /// Drop the pushes of this batch of ours that have not left yet (D23).
+    Withdraw(BatchHeader),
     /// Run a job on any thread, and pass what it returns to `on_outcome`.
     Run(Job),
     /// Have the signer sign a bundle, and pass its answer to `on_signed`.

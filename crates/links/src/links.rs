@@ -140,6 +140,15 @@ impl Links {
         peers.into_iter().filter(|(frame, peer)| peer.lane(lane).send(frame)).count()
     }
 
+    /// Drops the messages that `is_stale` picks by their first bytes, for each member that they have
+    /// not left for.
+    pub fn withdraw(&self, lane: Lane, is_stale: impl Fn(&[u8]) -> bool) {
+        self.table
+            .read()
+            .members()
+            .for_each(|(_, peer)| peer.lane(lane).outbox.withdraw(&is_stale));
+    }
+
     /// Has what is queued sent now. Otherwise it may wait for its lane's [gap](Config::poll_gaps).
     pub fn flush(&self) {
         self.rests.iter().for_each(|rest| rest.flush());

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::Frame;
+use crate::frame::{EPOCH_BYTES, HEADER_BYTES};
 
 /// How much is taken for one write. With the frame that crosses it, this is what the writer holds
 /// beyond the queue's bound.
@@ -84,6 +85,17 @@ impl Outbox {
     pub(crate) fn clear(&self) {
         let mut queue = self.queue.lock();
         *queue = Queue { is_open: queue.is_open, ..Queue::default() };
+    }
+
+    /// Drops the messages that wait and that `is_stale` picks. What the writer has taken is beyond recall.
+    pub(crate) fn withdraw(&self, is_stale: impl Fn(&[u8]) -> bool) {
+        let Queue { frames, size_bytes, .. } = &mut *self.queue.lock();
+        frames.retain(|frame| {
+            let message = frame.as_bytes().get(HEADER_BYTES + EPOCH_BYTES..);
+            let is_stale = message.is_some_and(&is_stale);
+            *size_bytes -= if is_stale { frame.size_bytes() } else { 0 };
+            !is_stale
+        });
     }
 
     pub(crate) fn is_open(&self) -> bool {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, BlockResults, CertifiedResults, Height, Recipients, Uptime, ValidatorIndex, Verified,
+    BatchHeader, Block, BlockResults, CertifiedResults, Height, Recipients, Uptime, ValidatorIndex,
+    Verified,
 };
 
 use crate::{
@@ -88,6 +89,8 @@ pub enum Event {
     ReviewWanted(u64),
     /// A peer sends too much, and its batch lane is not to be read for this long.
     Flood(ValidatorIndex, Duration),
+    /// This batch of ours is committed and old, so its pushes that have not left are dropped (D23).
+    Stale(BatchHeader),
     /// A validator was caught in a lie that anyone can check.
     Evidence(Box<Evidence>),
 }

@@ -42,6 +42,8 @@ struct Link {
     muted_until: Timestamp,
     /// When the batches that a mute has held up will have been read.
     read_until: Timestamp,
+    /// The batches that have reached the receiver's host, and that its process has not read.
+    unread_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -193,6 +195,18 @@ impl Network {
             link.read_until = Timestamp(link.read_until.max(link.muted_until).0 + cost_us as u64);
             link.read_until
         })
+    }
+
+    /// What lies in the sockets of the batch lane between two hosts.
+    pub fn unread_bytes(&mut self, from: HostId, to: HostId) -> &mut u64 {
+        let pair = from.validator.as_usize() * self.size + to.validator.as_usize();
+        &mut self.links[pair].unread_bytes
+    }
+
+    /// A process's sockets end with it.
+    pub fn forget_unread(&mut self, host: HostId) {
+        let links = self.links.iter_mut().skip(host.validator.as_usize()).step_by(self.size);
+        links.for_each(|link| link.unread_bytes = 0);
     }
 
     pub fn one_way_us(&self, from: ValidatorIndex, to: ValidatorIndex) -> u64 {

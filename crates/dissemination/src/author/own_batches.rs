@@ -7,9 +7,9 @@ use tidewater_protocol::{
 };
 
 use super::aim::Aim;
-use crate::Message;
 use crate::action::Step;
 use crate::limits::Limits;
+use crate::{Action, Message};
 
 #[derive(Default)]
 pub(crate) struct OwnBatches {
@@ -18,6 +18,8 @@ pub(crate) struct OwnBatches {
     waiting: BTreeSet<(Uptime, BatchDigest)>,
     /// How many of those have never been proposed.
     unordered_count: u32,
+    /// The committed ones that links may still hold, by when they become stale.
+    stale_at: BTreeMap<(Uptime, BatchDigest), BatchHeader>,
     pub aim: Aim,
 }
 
@@ -77,6 +79,21 @@ impl OwnBatches {
             self.waiting.remove(&(own.waits_since, *digest));
             self.unordered_count -= u32::from(!std::mem::replace(&mut own.is_proposed, true));
         }
+    }
+
+    /// Notes a batch that is committed, so that its pushes are stale once it is a horizon old (D23).
+    pub fn withdraw_later(&mut self, step: &Step, header: &BatchHeader) {
+        let digest = header.digest();
+        if self.batches.contains_key(&digest) {
+            let age = step.clocks.ledger.since(header.not_before);
+            let stale_at = step.now + step.limits.horizon.saturating_sub(age);
+            self.stale_at.insert((stale_at, digest), *header);
+        }
+    }
+
+    pub fn withdraw_stale(&mut self, step: &mut Step) {
+        let stale = self.stale_at.extract_if(..(step.now, BatchDigest::MIN), |_, _| true);
+        step.out.extend(stale.map(|(_, header)| Action::Withdraw(header)));
     }
 
     pub fn remove(&mut self, digest: &BatchDigest) -> Option<OwnBatch> {

@@ -135,6 +135,16 @@ impl Fetcher {
         self.pushes.pushed(now, author, date);
     }
 
+    /// Notes that a push has come after its commit.
+    pub fn pushed_after_commit(&mut self, now: Uptime, author: ValidatorIndex) {
+        self.pushes.pushed_after_commit(now, author);
+    }
+
+    /// See [`Pushes::are_ordered`].
+    pub fn are_pushes_ordered(&self, now: Uptime, limits: &Limits) -> bool {
+        self.pushes.are_ordered(now, limits)
+    }
+
     pub fn delivered(
         &mut self,
         now: Uptime,
@@ -167,18 +177,23 @@ impl Fetcher {
             .min(when(!self.asked.is_empty(), self.watch_at))
     }
 
-    pub fn advance(&mut self, step: &mut Step, presence: &Presence, has_room: bool) {
+    /// Asks for batches that are dated `until` at most, or for none (D22).
+    pub fn advance(&mut self, step: &mut Step, presence: &Presence, until: Option<Timestamp>) {
         self.end_graces(step);
         if self.watch_at <= step.now {
             self.watch_at = step.now + WATCH_INTERVAL;
             self.give_up_on_stalls(step, presence);
         }
         if !self.ready.is_empty() && self.ask_at <= step.now {
-            self.ask_at = step.now + if has_room { ASK_INTERVAL } else { WATCH_INTERVAL };
-            if has_room {
-                self.ask(step, presence);
-            }
+            let until = until.filter(|&until| self.is_next_due(until));
+            self.ask_at = step.now + if until.is_some() { ASK_INTERVAL } else { WATCH_INTERVAL };
+            until.into_iter().for_each(|until| self.ask(step, presence, until));
         }
+    }
+
+    fn is_next_due(&self, until: Timestamp) -> bool {
+        let next = self.ready.values().next();
+        next.is_some_and(|digest| self.wants[digest].batch.header.not_before <= until)
     }
 
     fn end_graces(&mut self, step: &Step) {
@@ -215,7 +230,7 @@ impl Fetcher {
         }
     }
 
-    fn ask(&mut self, step: &mut Step, presence: &Presence) {
+    fn ask(&mut self, step: &mut Step, presence: &Presence, until: Timestamp) {
         let mut requests: BTreeMap<ValidatorIndex, Vec<BatchHeader>> = BTreeMap::new();
         // Once there is one for each peer, all sources are probably busy.
         let mut passed_over = Vec::new();
@@ -223,6 +238,7 @@ impl Fetcher {
         while self.sources.asked_bytes() < step.limits.fetch_bytes()
             && self.asked.len() < MAX_ASKED
             && passed_over.len() < step.limits.size
+            && self.is_next_due(until)
             && let Some((rank, digest)) = self.ready.pop_first()
         {
             let want = self.wants.get_mut(&digest).expect("what is ready is wanted");

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidewater_protocol::{BatchHeader, Timestamp, Uptime, ValidatorIndex};
 
 use crate::action::Step;
+use crate::limits::Limits;
 
 /// A push that is merely a little slower than its certificate gets this long.
 const GRACE: Duration = Duration::from_millis(100);
@@ -26,6 +27,8 @@ struct Author {
     is_withholding: bool,
     /// When we last had waited a whole [`BACKLOG_GAP`] for it, while its older batches came.
     late_at: Uptime,
+    /// When a push of its last came that was committed already.
+    ordered_at: Uptime,
 }
 
 pub(super) struct Pushes {
@@ -40,6 +43,17 @@ impl Pushes {
     pub fn pushed(&mut self, now: Uptime, author: ValidatorIndex, reached: Timestamp) {
         let author = &mut self.authors[author.as_usize()];
         *author = Author { pushed_at: now, reached, is_withholding: false, ..*author };
+    }
+
+    pub fn pushed_after_commit(&mut self, now: Uptime, author: ValidatorIndex) {
+        self.authors[author.as_usize()].ordered_at = now;
+    }
+
+    /// Whether most of the authors that push now were committed without us, so that nobody waits for
+    /// what is late here (D2).
+    pub fn are_ordered(&self, now: Uptime, limits: &Limits) -> bool {
+        let pushing = self.authors.iter().filter(|it| now < it.pushed_at + limits.horizon);
+        2 * pushing.clone().filter(|it| it.ordered_at == it.pushed_at).count() > pushing.count()
     }
 
     pub fn waited_in_vain(&mut self, author: ValidatorIndex) {

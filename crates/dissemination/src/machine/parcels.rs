@@ -16,6 +16,7 @@ impl Dissemination {
             && self.writes.has_room()
             // Its first seconds make one that has been away look slow, but its uplink is idle (D16).
             && (!self.limits.is_slow || self.execution.is_catching_up())
+            && self.execution.until().is_none()
             && !self.has_accepted_loss
             && self.wait_at(step.now) <= step.limits.patience()
             && !self.intake.is_banned(step.now, from)

@@ -12,7 +12,7 @@ use crate::quotas::flood;
 
 const CAP_BYTES_PER_S: u64 = 1_000_000;
 
-fn four() -> Cluster {
+pub fn four() -> Cluster {
     Cluster::with(4, |it| {
         (it.author_rate_bytes_per_s, it.batch_interval_ms) = (CAP_BYTES_PER_S, 20)
     })
@@ -20,7 +20,7 @@ fn four() -> Cluster {
 
 /// Offers each of these authors half of its cap for so many tenths of a second. Returns how many
 /// transfers were accepted.
-fn offer(cluster: &mut Cluster, authors: &[u16], tenths: usize) -> usize {
+pub fn offer(cluster: &mut Cluster, authors: &[u16], tenths: usize) -> usize {
     let mut count = 0;
     for _ in 0..tenths {
         for &at in authors {
@@ -467,7 +467,7 @@ fn d2_an_executors_lag_closes_windows_only_if_most_are_no_quicker() {
 
 /// Any stall makes an old block, and so can a lying leader.
 #[test]
-fn d4_windows_close_again_on_an_executor_that_falls_further_behind_after_a_backlog() {
+fn d4_windows_close_on_an_outrun_executor_only_once_it_is_awaited() {
     let (mut cluster, mut waiting) = (four(), VecDeque::new());
     cluster.is_executing = false;
     // Each second's block has a second of the rate cap.
@@ -485,11 +485,7 @@ fn d4_windows_close_again_on_an_executor_that_falls_further_behind_after_a_backl
         }
         cluster.status(0).wait > ms(500)
     };
-    assert!(!waits_after(18, 0), "it may lose so much");
-    assert!(waits_after(42, 0));
-    assert!(!waits_after(4, 2), "it owes nothing for the rest of its backlog");
-    assert!(!waits_after(10, 1));
-    assert!(waits_after(8, 0));
+    assert!(!waits_after(60, 0), "the others sign its receipts");
     assert!(!waits_after(4, 2));
     cluster.input(0, |machine, _, _| machine.set_execution_awaited(true));
     (0..10).for_each(|_| cluster.run(ms(100)));
@@ -533,12 +529,12 @@ fn d21_a_slow_member_turns_clients_away_only_under_load_and_while_it_has_a_batch
 }
 
 #[test]
-fn d22_a_slow_member_puts_execution_off_while_batches_wait_and_not_without_limit() {
+fn d22_a_slow_member_puts_execution_off_while_batches_wait_under_a_heavy_load() {
     let mut cluster = four();
     let delay_after = |cluster: &mut Cluster, lag_ms, tenths| {
         cluster.lag(0, ms(lag_ms), true);
         (0..tenths).for_each(|_| cluster.run(ms(100)));
-        cluster.input(0, |machine, now, _| Some(now.ledger.since(machine.executes_until(now)?)))
+        cluster.input(0, |machine, now, _| Some(now.ledger.since(machine.executes_until()?)))
     };
     let set_slow = |cluster: &mut Cluster, slow: &[u16]| {
         let slow = SignerSet::from_iter(slow.iter().copied().map(ValidatorIndex));
@@ -559,9 +555,10 @@ fn d22_a_slow_member_puts_execution_off_while_batches_wait_and_not_without_limit
     cluster.input(0, |machine, _, _| machine.set_execution_awaited(true));
     assert_eq!(delay_after(&mut cluster, 1_000, 2), None, "it must catch up to declare");
     cluster.input(0, |machine, _, _| machine.set_execution_awaited(false));
-    assert!(delay_after(&mut cluster, 1_000, 10) > Some(ms(1_800)));
+    assert!(delay_after(&mut cluster, 1_000, 10) > Some(ms(1_000)));
     assert!(cluster.input(0, |machine, _, _| machine.turns_clients_away()));
-    assert_eq!(delay_after(&mut cluster, 20_000, 2), None);
+    assert!(delay_after(&mut cluster, 1_000, 10) < Some(ms(2_000)), "it follows the executor");
+    assert!(delay_after(&mut cluster, 20_000, 2) > Some(ms(18_000)));
     assert!(delay_after(&mut cluster, 3_000, 2) > Some(ms(3_000)));
 
     cluster.set_disk(0, Disk::Prompt);

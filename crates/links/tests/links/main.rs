@@ -47,6 +47,27 @@ fn only_the_batch_lanes_are_divided_among_threads() {
 }
 
 #[test]
+fn d23_withdrawn_messages_never_leave_and_give_their_room_to_later_ones() {
+    let [author, target] = connect(configs());
+    let stale = vec![0; 100_000];
+    let mut sent = 0;
+    wait_until("the author's queue is full and the target has stopped reading", || {
+        sent += std::iter::from_fn(|| author.send(1, Lane::Batches, &stale).then_some(())).count();
+        target.mailbox.deliveries.lock().len() == LIMITS.intake_bytes / stale.len()
+    });
+    author.links.withdraw(Lane::Batches, |message| message.starts_with(b"other"));
+    assert!(author.lane(1, Lane::Batches).outbox_bytes > 0);
+    author.links.withdraw(Lane::Batches, |message| message.starts_with(&[0]));
+    assert_eq!(author.lane(1, Lane::Batches).outbox_bytes, 0);
+    assert!(author.send(1, Lane::Batches, b"fresh"));
+    let mut received = target.receive(1);
+    while received.last().unwrap().2 == stale {
+        received.extend(target.receive(1));
+    }
+    assert!(received.len() <= sent, "all {sent} came");
+}
+
+#[test]
 fn a_flooder_is_pushed_back_and_delays_no_other_peer_or_lane() {
     let [flooder, honest, target] = connect(configs());
     let batch = vec![0; 100_000];

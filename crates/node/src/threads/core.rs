@@ -374,6 +374,7 @@ impl<'a> Core<'a> {
                 tracing::debug!(%peer, ?time, "not reading a peer that sends too many batches");
                 self.parts.links.mute(peer, Lane::Batches, time);
             }
+            Event::Stale(header) => peers::withdraw(self.parts, &header),
             Event::Proposed(_) => {}
         }
     }

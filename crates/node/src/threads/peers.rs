@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use tidewater_links::{Config, Delivery, Frame, Links, Receiver, Roster};
-use tidewater_protocol::{Epoch, Epochs, Lane, Recipients, ValidatorIndex, codec};
+use tidewater_protocol::{BatchHeader, Epoch, Epochs, Lane, Recipients, ValidatorIndex, codec};
 use tidewater_scheduler::Priority;
 use tidewater_validator::{Input, Message};
 
@@ -80,6 +80,11 @@ pub(super) fn send(parts: &Parts, seat: &Seat, to: &Recipients, message: &Messag
         copies = copies.saturating_sub(checkers.len());
     }
     metrics.sent.count(message, copies, frame.size_bytes());
+}
+
+/// Drops the pushes of a batch that still wait for slow peers (D23).
+pub(super) fn withdraw(parts: &Parts, header: &BatchHeader) {
+    parts.links.withdraw(Lane::Batches, |opening| Message::pushed_header(opening) == Some(*header));
 }
 
 /// Who checks a batch that is being pushed, and their hints.

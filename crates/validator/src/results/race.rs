@@ -9,9 +9,14 @@ use std::time::Duration;
 
 use tidewater_protocol::{Committee, Height, Uptime, ValidatorIndex};
 
+use crate::chain::Chain;
+
 /// How long after most validators we may execute a block before we count as behind (C5). It is more
 /// than a client loses by being refused and going to a neighbour.
 const MAX_LEAD: Duration = Duration::from_millis(200);
+
+/// So many leads are a backlog, which flow control never lets the quicker half of the members have.
+const LEADS_IN_A_BACKLOG: u32 = 15;
 
 #[derive(Debug)]
 pub(crate) struct Race {
@@ -21,6 +26,7 @@ pub(crate) struct Race {
     /// Blocks that we have not executed, and when most validators had said that they have.
     lost_at: BTreeMap<Height, Uptime>,
     pub max_lead: Duration,
+    one_honest: usize,
     /// When our executor last waited for a batch, if it has stopped waiting.
     waited_until: Uptime,
 }
@@ -30,7 +36,8 @@ impl Race {
         let factor = committee.parameters().timeout_factor();
         let (members, lost_at) = (vec![own; committee.size()], BTreeMap::new());
         let max_lead = MAX_LEAD.mul_f64((factor / 2.0).max(1.0));
-        Self { members, own, lost_at, max_lead, waited_until: Uptime(0) }
+        let one_honest = committee.one_honest();
+        Self { members, own, lost_at, max_lead, one_honest, waited_until: Uptime(0) }
     }
 
     pub(super) fn on_share(&mut self, now: Uptime, member: ValidatorIndex, height: Height) {
@@ -56,6 +63,14 @@ impl Race {
 
     pub fn is_outrun(&self, now: Uptime) -> bool {
         self.lost_at.values().next().is_some_and(|&since| now.since(since) > self.max_lead)
+    }
+
+    /// Whether we have a backlog, and enough members for receipts have executed most of it (D22). After
+    /// restarts in waves those may be fewer than half.
+    pub fn is_left_behind(&self, chain: &Chain) -> bool {
+        let middle = Height(chain.executed().height.0.midpoint(chain.committed().height.0));
+        chain.execution_lag() > LEADS_IN_A_BACKLOG * self.max_lead
+            && self.members.iter().filter(|&&it| it > middle).count() >= self.one_honest
     }
 
     pub fn set_lacks_batch(&mut self, now: Uptime, lacks_batch: bool) {

@@ -52,6 +52,7 @@ pub struct Node {
     /// The transfers of the executed blocks, repeats included.
     pub log: Vec<TransferId>,
     pub muted: Vec<u16>,
+    pub withdrawn: Vec<BatchDigest>,
     executed: usize,
     clients: BTreeSet<u64>,
 }
@@ -96,6 +97,7 @@ impl Cluster {
             stored: BTreeMap::new(),
             log: Vec::new(),
             muted: Vec::new(),
+            withdrawn: Vec::new(),
             executed: 0,
             clients: BTreeSet::new(),
         };

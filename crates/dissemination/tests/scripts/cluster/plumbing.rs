@@ -87,6 +87,7 @@ impl Cluster {
                     machine.on_served(now, peer, digests, found, out)
                 });
             }
+            Action::Withdraw(header) => node.withdrawn.push(header.digest()),
             Action::StoredLate(_) => {}
             Action::Vouch(header) => self.state(at, header),
             Action::Certified(certificate) => {
