@@ -7,7 +7,7 @@ use rustls::ConnectionTrafficSecrets;
 use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::crypto::tls13::{self, OkmBlock};
 
-use super::{HEADER_BYTES, HEADER_START, TAG_BYTES};
+use super::{DATA, HEADER_BYTES, HEADER_START, TAG_BYTES};
 
 /// Half of what rustls allows a key of AES-GCM.
 pub(super) const RECORDS_PER_KEY: u64 = 1 << 23;
@@ -50,14 +50,21 @@ impl Key {
 
     /// Completes a record whose content is in place, and has room before and after it.
     pub(super) fn seal(&mut self, kind: u8, record: &mut [u8]) {
-        let (header, body) = record.split_at_mut(HEADER_BYTES);
-        let [high, low] = u16::try_from(body.len()).expect("records are short").to_be_bytes();
-        header.copy_from_slice(&[HEADER_START[0], HEADER_START[1], HEADER_START[2], high, low]);
+        let (header, body) = with_header(record);
         let (inner, tag) = body.split_at_mut(body.len() - TAG_BYTES);
         *inner.last_mut().expect("there is room for the type") = kind;
         let nonce = self.next_nonce();
         let made = self.cipher.seal_in_place_separate_tag(nonce, Aad::from(header), inner);
         tag.copy_from_slice(made.expect("records are short").as_ref());
+    }
+
+    /// Fills a record of data from content that lies elsewhere, which saves copying that.
+    pub(super) fn seal_from(&mut self, content: &[u8], record: &mut [u8]) {
+        let ((header, body), nonce) = (with_header(record), self.next_nonce());
+        let ((sealed, end), header) = (body.split_at_mut(content.len()), Aad::from(header));
+        let made =
+            self.cipher.seal_out_of_place_scatter(nonce, header, content, sealed, &[DATA], end);
+        made.expect("the record has the right size");
     }
 
     /// Decrypts a whole record where it is, and returns its true type and its content.
@@ -75,6 +82,14 @@ impl Key {
         self.records = self.records.checked_add(1).expect("no link carries 2^64 records");
         Nonce::assume_unique_for_key(nonce)
     }
+}
+
+/// Writes a record's header, and returns it and the rest.
+fn with_header(record: &mut [u8]) -> (&[u8], &mut [u8]) {
+    let (header, body) = record.split_at_mut(HEADER_BYTES);
+    let [high, low] = u16::try_from(body.len()).expect("records are short").to_be_bytes();
+    header.copy_from_slice(&[HEADER_START[0], HEADER_START[1], HEADER_START[2], high, low]);
+    (header, body)
 }
 
 /// HKDF-Expand-Label, with no context.

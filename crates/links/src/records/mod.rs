@@ -2,8 +2,8 @@
 //!
 //! rustls copies each byte that comes three times, and keeps buffers for each connection, which with
 //! a hundred peers are never in the cache. Here all connections of a thread use the same few
-//! [buffers](buffer), a record is opened where the kernel has put it, and a byte is copied once
-//! (`journal/fewer-copies-and-wake-ups.md`). The cipher is rustls's own, and so are the bytes on the wire.
+//! [buffers](buffer), a record is opened where the kernel has put it, and a byte that comes is
+//! copied once (`journal/fewer-copies-and-wake-ups.md`). The cipher is rustls's own, and so are the bytes on the wire.
 //!
 //! - Nothing is handed on before its record has been authenticated, and any error is final.
 //! - No nonce is used twice, and a key is [replaced](key::RECORDS_PER_KEY) well within its limit.
@@ -34,7 +34,8 @@ const HEADER_BYTES: usize = 5;
 const TAG_BYTES: usize = 16;
 const MAX_CONTENT_BYTES: usize = 1 << 14;
 /// The content is followed by its true type, and then by the tag.
-const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_CONTENT_BYTES + 1 + TAG_BYTES;
+const OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + TAG_BYTES;
+const MAX_RECORD_BYTES: usize = MAX_CONTENT_BYTES + OVERHEAD_BYTES;
 
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;

@@ -10,8 +10,11 @@ use tokio::net::tcp::OwnedWriteHalf;
 use super::buffer::{BUFFER_BYTES, Buffer};
 use super::key::{Key, RECORDS_PER_KEY};
 use super::{
-    DATA, HANDSHAKE, HEADER_BYTES, MAX_CONTENT_BYTES, MAX_RECORD_BYTES, TAG_BYTES, key_update,
+    DATA, HANDSHAKE, HEADER_BYTES, MAX_CONTENT_BYTES, MAX_RECORD_BYTES, OVERHEAD_BYTES, key_update,
 };
+
+/// Less than this is copied, so that it can share a record.
+const LEAST_BYTES_ALONE: usize = 2048;
 
 pub(crate) struct Writer {
     socket: OwnedWriteHalf,
@@ -44,11 +47,10 @@ impl Writer {
                     self.append(&key_update(false));
                     self.seal(HANDSHAKE);
                     self.key.update();
-                    continue;
-                }
-                part = &part[self.append(part)..];
-                if self.content_bytes == MAX_CONTENT_BYTES {
-                    self.seal(DATA);
+                } else if self.content_bytes == 0 && part.len() >= LEAST_BYTES_ALONE {
+                    part = &part[self.seal_alone(part)..];
+                } else {
+                    part = &part[self.append(part)..];
                 }
             }
         }
@@ -62,17 +64,29 @@ impl Writer {
         self.is_key_asked_for.swap(false, Relaxed) || self.key.records >= self.records_per_key
     }
 
-    /// Adds as much to the open record as fits, and returns how much that was.
+    /// Adds as much data to the open record as fits, and returns how much that was.
     fn append(&mut self, bytes: &[u8]) -> usize {
         let size_bytes = bytes.len().min(MAX_CONTENT_BYTES - self.content_bytes);
         let start = self.sealed_bytes + HEADER_BYTES + self.content_bytes;
         self.buffer.bytes()[start..][..size_bytes].copy_from_slice(&bytes[..size_bytes]);
         self.content_bytes += size_bytes;
+        if self.content_bytes == MAX_CONTENT_BYTES {
+            self.seal(DATA);
+        }
         size_bytes
     }
 
+    /// Makes a record of as much as fits, and returns how much that was.
+    fn seal_alone(&mut self, bytes: &[u8]) -> usize {
+        let content = &bytes[..bytes.len().min(MAX_CONTENT_BYTES)];
+        let size_bytes = content.len() + OVERHEAD_BYTES;
+        self.key.seal_from(content, &mut self.buffer.bytes()[self.sealed_bytes..][..size_bytes]);
+        self.sealed_bytes += size_bytes;
+        content.len()
+    }
+
     fn seal(&mut self, kind: u8) {
-        let size_bytes = HEADER_BYTES + std::mem::take(&mut self.content_bytes) + 1 + TAG_BYTES;
+        let size_bytes = std::mem::take(&mut self.content_bytes) + OVERHEAD_BYTES;
         self.key.seal(kind, &mut self.buffer.bytes()[self.sealed_bytes..][..size_bytes]);
         self.sealed_bytes += size_bytes;
     }
