@@ -77,7 +77,7 @@ fn a_running_validator_keeps_freed_memory() {
     let folder = Folder::new();
     let network = folder.localnet(1);
     let path = format!("/proc/{}/environ", network.validator_processes()[0]);
-    assert!(std::fs::read_to_string(path).unwrap().contains("MIMALLOC_PURGE_DELAY=10000"));
+    assert!(std::fs::read_to_string(path).unwrap().contains("MIMALLOC_PURGE_DELAY=60000"));
 }
 
 #[test]

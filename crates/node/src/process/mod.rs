@@ -206,8 +206,8 @@ fn tell_supervisor() {
     }
 }
 
-/// Has the allocator keep freed memory for 10 s. After its usual second, the kernel would have to clear all
-/// that a cut needs anew, which is slow on a virtual machine (`journal/fewer-passes.md`).
+/// Has the allocator give freed memory back once a minute, and not every second. The kernel must then clear
+/// all that a cut needs anew, which is slow on a virtual machine (`journal/fewer-copies-and-wake-ups.md`).
 ///
 /// Only `unsafe` code could tell it while it runs. So this starts the program again, unless the operator
 /// has set the variable: call it before anything is read or opened.
@@ -216,7 +216,7 @@ pub fn keep_freed_memory() -> io::Result<()> {
     if env::var_os(DELAY_MS).is_some() {
         return Ok(());
     }
-    Err(same_command()?.env(DELAY_MS, "10000").exec())
+    Err(same_command()?.env(DELAY_MS, "60000").exec())
 }
 
 /// For a new run under the same process id, so that a supervisor notices nothing.
