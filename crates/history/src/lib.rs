@@ -28,6 +28,7 @@ mod read_ahead;
 mod record;
 mod run;
 mod shelf;
+mod sorting;
 mod table;
 
 pub use archive::{

@@ -8,7 +8,7 @@ use tidewater_protocol::{
 use tidewater_storage::Error;
 use twox_hash::XxHash3_64;
 
-use crate::{BatchRecord, Chunk};
+use crate::{BatchRecord, Chunk, sorting};
 
 /// Of a movement's 64 bits, so many are its place in the cut. The rest is of its account's hash.
 const OFFSET_BITS: u32 = 24;
@@ -115,7 +115,7 @@ impl Movements {
     }
 
     pub(crate) fn sorted(&mut self) -> impl Iterator<Item = Signpost> {
-        self.packed.sort_unstable();
+        sorting::sort(&mut self.packed, |it| *it);
         self.packed.dedup();
         let start = self.start;
         self.packed

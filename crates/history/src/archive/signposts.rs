@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use itertools::Itertools;
 use parking_lot::Mutex;
 use tidewater_ledger::BookNumber;
 use tidewater_protocol::{Currency, Cut, CutNumber, Height, Position, Timestamp, WalletId};
@@ -18,7 +17,7 @@ use tidewater_storage::disk::Caching;
 use super::Archive;
 use super::signpost_list::{Get, List, Summary};
 use crate::movements::{Setback, Signpost, hash_of, hash_of_book, widest};
-use crate::{Chunk, FileId, History, Movements};
+use crate::{Chunk, FileId, History, Movements, sorting};
 
 /// So many lists are merged into one of the next level.
 const MERGED: u64 = 20;
@@ -305,14 +304,16 @@ impl Signposts {
             };
             list.all(*summary)
                 .map_while(move |block| block.map_err(note).ok())
-                .flatten()
-                .map(|it| it.0)
+                .map(|block| block.into_iter().map(|it| it.0).collect())
         });
         // The longest merge takes an hour, and statements wait for the lists of new cuts.
-        let merged = sources.kmerge().zip(1u64..).map(|(signpost, count)| {
-            while count.is_multiple_of(1 << 20) && self.step_from(span.end()).unwrap_or(false) {}
-            Some(signpost)
-        });
+        let merged = sorting::merge(sources, |it: &Signpost| it.account()).zip(1u64..).map(
+            |(signpost, count)| {
+                while count.is_multiple_of(1 << 20) && self.step_from(span.end()).unwrap_or(false) {
+                }
+                Some(signpost)
+            },
+        );
         let checked =
             merged.chain([None]).filter_map(|it| failure.take().map(|it| Err(*it)).or(it.map(Ok)));
         list.store((Summary { setback, ..parts[0].2 }, last.chunk), checked)
