@@ -11,7 +11,7 @@ use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,7 +21,8 @@ use object_store::PutPayload;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
 use tidewater_storage::disk::{
-    Buffer, Caching, Listed, Objects, Pieces, create_folder, is_aligned, read_uncached,
+    Buffer, Caching, Listed, Objects, Pieces, REQUEST_BYTES, create_folder, is_aligned,
+    read_uncached,
 };
 
 use crate::PART_BYTES;
@@ -113,7 +114,12 @@ impl Objects for Folder {
         let link = self.enter(name, move |root, name| {
             let (folder, last_part) = name.rsplit_once('/').ok_or(io::ErrorKind::InvalidInput)?;
             let folder = make_folders(&root, folder.split('/'))?;
-            rustix::fs::linkat(rustix::fs::CWD, &file, &folder, last_part, AtFlags::empty())?;
+            let inode = |it: &File| it.metadata().map(|it| (it.dev(), it.ino()));
+            match rustix::fs::linkat(rustix::fs::CWD, &file, &folder, last_part, AtFlags::empty()) {
+                Err(Errno::EXIST)
+                    if inode(&File::open(&file)?)? == inode(&open(&folder, last_part)?)? => {}
+                linked => linked?,
+            }
             // The file's count of names has changed too.
             open(&folder, last_part)?.sync_all()?;
             folder.sync_all()
@@ -243,7 +249,10 @@ impl Draft {
         if !is_aligned(piece) || set_direct(&self.file, true).is_err() {
             return Ok(false);
         }
-        let written = self.file.write_all_at(piece, self.size_bytes);
+        let mut requests =
+            piece.chunks(REQUEST_BYTES).zip((self.size_bytes..).step_by(REQUEST_BYTES));
+        let written =
+            requests.try_for_each(|(bytes, offset)| self.file.write_all_at(bytes, offset));
         set_direct(&self.file, false)?;
         match written {
             // Some file systems take the flag, and refuse the write. Most refuse an odd offset.

@@ -29,6 +29,7 @@ mod record;
 mod run;
 mod shelf;
 mod sorting;
+mod sums;
 mod table;
 
 pub use archive::{
@@ -46,6 +47,7 @@ pub use peers::{Part, Peers};
 pub use record::{BatchRecord, BlockRecord, EncodedLines};
 pub use run::Run;
 pub use shelf::{Draft, Shelf};
+pub use sums::Sums;
 pub use table::{Table, Tail};
 pub use tidewater_storage::Error;
 pub use tidewater_storage::disk::Caching;

@@ -16,7 +16,7 @@ use tidewater_protocol::{CutNumber, Digest, codec};
 use tidewater_storage::Error;
 use tidewater_storage::disk::Buffer;
 
-use crate::{FileId, FileKind, page_hashes};
+use crate::{FileId, FileKind, Sums, page_hashes};
 
 /// The size of a page. Every file is a whole number of them.
 pub const PAGE_BYTES: u64 = 4_096;
@@ -67,6 +67,8 @@ pub struct PageWriter {
     taken_bytes: usize,
     /// Of the pages that have been taken, and of most in the buffer.
     hashes: Vec<Digest>,
+    /// Of the same pages.
+    sums: Sums,
 }
 
 impl PageWriter {
@@ -99,9 +101,18 @@ impl PageWriter {
     fn hash_if_over(&mut self, step_bytes: usize) {
         let waiting = &self.buffer[self.hashes.len() * PAGE - self.taken_bytes..];
         if waiting.len() >= step_bytes {
-            self.hashes
-                .extend(page_hashes::of(&waiting[..waiting.len() / step_bytes * step_bytes]));
+            for pages in
+                waiting[..waiting.len() / step_bytes * step_bytes].chunks(HASHED_TOGETHER_BYTES)
+            {
+                self.sums.add(pages);
+                self.hashes.extend(page_hashes::of(pages));
+            }
         }
+    }
+
+    /// Those of the contents so far.
+    pub fn sums(&self) -> Sums {
+        self.sums.clone()
     }
 
     pub(crate) fn buffered_bytes(&self) -> usize {
@@ -275,9 +286,7 @@ impl Pages {
         let start = span.first * PAGE_BYTES;
         self.source.expect(start..span.end * PAGE_BYTES);
         let parents = span.parents().map(|it| self.read_span(it)).transpose()?;
-        let read = self.source.read(start..span.end * PAGE_BYTES);
-        let mut bytes = read.map_err(|error| Error::reading(&self.id.name(), start, &error))?;
-        bytes.truncate(span.size_bytes());
+        let bytes = self.read_unchecked(span)?;
         match span.check(&bytes, &parents.unwrap_or_default()) {
             Err(Error::Damaged { offset, .. })
                 if let Some(page) = bytes.chunks(PAGE).nth((offset - start) as usize / PAGE)
@@ -293,6 +302,14 @@ impl Pages {
                 checked.put(number, Bytes::copy_from_slice(page));
             }
         }
+        Ok(bytes)
+    }
+
+    fn read_unchecked(&self, span: Span) -> Result<Bytes, Error> {
+        let start = span.first * PAGE_BYTES;
+        let read = self.source.read(start..span.end * PAGE_BYTES);
+        let mut bytes = read.map_err(|error| Error::reading(&self.id.name(), start, &error))?;
+        bytes.truncate(span.size_bytes());
         Ok(bytes)
     }
 
@@ -313,6 +330,19 @@ impl Pages {
     /// The whole file in order, a few megabytes at a time. Each part is whole pages.
     pub fn parts(&self) -> impl Iterator<Item = Result<Bytes, Error>> {
         self.steps().map(|range| self.read(range))
+    }
+
+    /// The same, but a part is hashed only if these `sums` of the file do not vouch for it.
+    pub fn parts_by(&self, sums: Sums) -> impl Iterator<Item = Result<Bytes, Error>> {
+        self.steps().map(move |range| {
+            let span = Span::covering(&self.id, &range)?;
+            let bytes = self.read_unchecked(span)?;
+            if !sums.vouch_for(range.start, &bytes) {
+                let parents = span.parents().map(|it| self.read_span(it)).transpose()?;
+                span.check(&bytes, &parents.unwrap_or_default())?;
+            }
+            Ok(bytes)
+        })
     }
 
     /// The same with many requests at once, for a distant store.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_storage::Error;
-use tidewater_storage::disk::{Buffer, Caching, Disk, File, WriteMode};
+use tidewater_storage::disk::{Buffer, Caching, Disk, File, REQUEST_BYTES, WriteMode};
 
-use crate::{FileId, FileKind, PAGE_BYTES, Pages};
+use crate::{FileId, FileKind, PAGE_BYTES, Pages, Sums};
 
 const FOLDER: &str = "the data folder";
 
@@ -21,6 +21,8 @@ pub struct Shelf {
     reserve_bytes: u64,
     /// The chunks that this run has made, and that trimming has yet to pass.
     new_chunks: Arc<Mutex<BTreeMap<FileId, Checked>>>,
+    /// Of the local chunks that this run has made: 2 kB for each GB.
+    sums: Arc<Mutex<BTreeMap<FileId, Sums>>>,
 }
 
 /// How much of a new chunk has been read from a device.
@@ -35,7 +37,7 @@ pub(crate) enum Checked {
 impl Shelf {
     /// The shelf on `disk`. Its writes leave `reserve_bytes` free.
     pub fn new(disk: Arc<dyn Disk>, reserve_bytes: u64) -> Self {
-        Self { disk, reserve_bytes, new_chunks: Arc::default() }
+        Self { disk, reserve_bytes, new_chunks: Arc::default(), sums: Arc::default() }
     }
 
     /// [Samples](Pages::sample) a chunk that has just been made. Unless that has covered all of it, it
@@ -45,6 +47,17 @@ impl Shelf {
         let checked = if id.size_bytes > head_bytes { Checked::Sample } else { Checked::LocalCopy };
         self.new_chunks.lock().insert(id, checked);
         Ok(())
+    }
+
+    /// Spares the archiver the hashing of a chunk that has just been made.
+    pub fn keep_sums(&self, id: FileId, sums: Sums) {
+        if id.size_bytes > Pages::STEP_BYTES {
+            self.sums.lock().insert(id, sums);
+        }
+    }
+
+    pub(crate) fn sums(&self, id: FileId) -> Sums {
+        self.sums.lock().get(&id).cloned().unwrap_or_default()
     }
 
     pub(crate) fn on_read_back(&self, id: FileId, checked: Checked) {
@@ -115,6 +128,7 @@ impl Shelf {
 
     /// Removes a file, if it is there. It may come back after a power loss.
     pub fn remove(&self, id: FileId) -> Result<(), Error> {
+        self.sums.lock().remove(&id);
         match self.disk.remove(&id.name()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             outcome => outcome.map_err(|error| Error::writing("remove", &id.name(), error)),
@@ -171,7 +185,7 @@ impl Draft {
         if self.file.size_bytes().map_err(failed)? > self.size_bytes {
             self.file.truncate(self.size_bytes).map_err(failed)?;
         }
-        self.file.append(pages).map_err(failed)?;
+        pages.chunks(REQUEST_BYTES).try_for_each(|it| self.file.append(it)).map_err(failed)?;
         self.size_bytes += added_bytes;
         Ok(())
     }

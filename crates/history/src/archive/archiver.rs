@@ -29,6 +29,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(9 * 60);
 const READ_GROUPS: u64 = 16;
 /// While a lack cannot be mended, the rest between two tries doubles up to this.
 const LONGEST_MENDING_REST: Duration = Duration::from_secs(32);
+/// From this share of the greatest backlog on, the disk has no time for a second copy of a chunk on itself.
+const BACKLOG_TO_MOVE: f64 = 0.25;
 
 /// What a step did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,7 +135,8 @@ impl Archiver {
         if let Ok(Some(height)) = store.last_commit_height() {
             plan.add(Task::Leftover(height));
         }
-        let copier = Copier { archive, history, store, pace: None, planned: Mutex::default() };
+        let (pace, planned, linked) = Default::default();
+        let copier = Copier { archive, history, store, pace, planned, linked };
         Self { copier, local_bytes, is_stopping: false, plan: plan.into() }
     }
 
@@ -229,6 +232,16 @@ impl Archiver {
         if self.copier.store.is_short_of_space() { 0 } else { self.local_bytes }
     }
 
+    /// The newest chunk always stays.
+    fn may_go(&self, id: FileId) -> bool {
+        id.number.0 + 1 < self.copier.history.table().count()
+    }
+
+    /// Whether a new chunk is better moved than copied, if the archive is on the same disk.
+    fn is_leaving(&self, id: FileId) -> bool {
+        id.size_bytes > self.room_bytes() || (self.may_go(id) && self.backlog() >= BACKLOG_TO_MOVE)
+    }
+
     fn survey(&self, plan: &mut Plan, now: Duration) -> Result<(), Error> {
         let Copier { archive, history, store, .. } = &self.copier;
         plan.survey_at = now + PAUSE + PAUSE * plan.chunks.len() as u32 / 1_000;
@@ -319,7 +332,7 @@ impl Archiver {
                 plan.add(if is_sealed { Task::OldChunk(id) } else { Task::Chunk(id) });
             }
             size_bytes += id.size_bytes;
-            if size_bytes > room_bytes && id.number.0 + 1 < history.table().count() {
+            if size_bytes > room_bytes && self.may_go(id) {
                 plan.add(Task::Delete(id));
             }
             local.insert(id);
@@ -345,7 +358,7 @@ impl Archiver {
                 let copied = match is_listed {
                     _ if is_sound => Ok(false),
                     false if is_unread && !is_doubted => {
-                        copier.new_chunk(id, id.size_bytes > self.room_bytes()).map(|()| true)
+                        copier.new_chunk(id, self.is_leaving(id)).map(|()| true)
                     }
                     _ => copier.file(id),
                 };
@@ -354,6 +367,9 @@ impl Archiver {
                 let is_copied = copied?;
                 history.standing().on_tried(id, true);
                 self.plan.lock().doubts.remove(&id);
+                if self.may_go(id) && copier.linked.lock().contains(&id) {
+                    copier.evict(id)?;
+                }
                 return Ok(if is_copied { Work::Copied } else { Work::Other });
             }
             Task::Delete(id) => return copier.evict(id).map(|()| Work::Deleted),

@@ -1,5 +1,6 @@
 //! Each thing that the archiver does to the archive. None remembers anything, so any can be repeated.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -52,6 +53,8 @@ pub(super) struct Copier {
     pub pace: Option<Pace>,
     /// The size of the chunks that have a task, and how many cuts there were at the last survey.
     pub planned: Mutex<(u64, u64)>,
+    /// The local chunks that have been read in full under a second name in the archive.
+    pub linked: Mutex<BTreeSet<FileId>>,
 }
 
 impl Copier {
@@ -67,13 +70,19 @@ impl Copier {
     /// Stores a chunk that the archive has never had, and reads that copy, on which a clean stop relies (A1).
     /// One that `is_leaving` may be given a second name instead.
     pub fn new_chunk(&self, id: FileId, is_leaving: bool) -> Result<(), Failure> {
-        let path = self.history.shelf().path_of(id).filter(|_| is_leaving);
-        if !path.is_some_and(|it| self.archive.link(id, &it)) {
+        let is_linked = is_leaving && self.link(id);
+        if !is_linked {
             self.put(id)?;
         }
         self.check_copy(&self.archive, id).map_err(Failure::Unreadable)?;
         self.history.shelf().on_read_back(id, Checked::LocalCopy);
+        self.linked.lock().extend(is_linked.then_some(id));
         Ok(())
+    }
+
+    /// Says whether the marked archive's copy of a chunk is now the local file itself.
+    fn link(&self, id: FileId) -> bool {
+        self.history.shelf().path_of(id).is_some_and(|path| self.archive.link(id, &path))
     }
 
     fn put(&self, id: FileId) -> Result<(), Error> {
@@ -84,9 +93,15 @@ impl Copier {
         Ok(())
     }
 
-    /// Deletes a local chunk, just after all of it has been read from the marked archive (A2).
+    /// Deletes a local chunk, just after all of it has been read from the marked archive (A2). One
+    /// that has been read as a link, and still is one, only loses a name. So it is not read again.
     pub fn evict(&self, id: FileId) -> Result<(), Failure> {
-        self.check_copy(&self.archive.pinned()?, id).map_err(Failure::Unreadable)?;
+        let (archive, was_linked) = (self.archive.pinned()?, self.linked.lock().remove(&id));
+        let checked = match was_linked && self.link(id) {
+            true => probe(archive.pages(id, Caching::Bypassed)),
+            false => self.check_copy(&archive, id),
+        };
+        checked.map_err(Failure::Unreadable)?;
         self.history.shelf().on_read_back(id, Checked::ArchivedCopy);
         Ok(self.history.shelf().remove(id)?)
     }
@@ -95,7 +110,7 @@ impl Copier {
     fn check_copy(&self, archive: &Archive, id: FileId) -> Result<(), Error> {
         let pages = archive.pages(id, Caching::Bypassed);
         self.parts(&pages).try_for_each(|part| part.map(drop))?;
-        if id.kind == FileKind::Chunk { Chunk::open(pages)?.probe(0) } else { Ok(()) }
+        if id.kind == FileKind::Chunk { probe(pages) } else { Ok(()) }
     }
 
     /// It must follow new cuts and the disk while every thread waits, and none surveys. What is put off
@@ -108,7 +123,7 @@ impl Copier {
     }
 
     fn parts(&self, pages: &Pages) -> impl Iterator<Item = Result<Bytes, Error>> {
-        pages.parts().inspect(|part| {
+        pages.parts_by(self.history.shelf().sums(pages.id())).inspect(|part| {
             if let Some((pace, part)) = self.pace.as_ref().zip(part.as_ref().ok()) {
                 pace.pay(part.len(), || self.backlog());
             }
@@ -195,4 +210,8 @@ impl Copier {
         self.archive.put_items(name, items)?;
         self.archive.check_items(name).map_err(Failure::Unreadable)
     }
+}
+
+fn probe(chunk: Pages) -> Result<(), Error> {
+    Chunk::open(chunk)?.probe(0)
 }

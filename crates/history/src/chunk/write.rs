@@ -13,7 +13,7 @@ use super::index::{FAN_OUT, Index, IndexWriter, Row};
 use super::layout::{
     BatchOutline, BatchRow, BlockRow, Contents, FORMAT, FORMAT_WITH_BOOKS, IdRow, Outline,
 };
-use crate::{BatchRecord, BlockRecord, FileKind, PAGE_BYTES, PageWriter};
+use crate::{BatchRecord, BlockRecord, FileKind, PAGE_BYTES, PageWriter, Sums};
 
 /// Makes the bytes of one chunk. Give it each block's batches and then that block, and after the
 /// last block the ids. Take the bytes at any time.
@@ -90,6 +90,11 @@ impl ChunkWriter {
     /// The most that the books of its blocks will take. They are written last.
     pub fn books_bytes(&self) -> u64 {
         self.books_bytes
+    }
+
+    /// Those of the chunk so far.
+    pub fn sums(&self) -> Sums {
+        self.out.sums()
     }
 
     /// The chunk's next pages.

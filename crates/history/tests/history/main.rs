@@ -5,5 +5,6 @@ mod books;
 mod chunks;
 mod pages;
 mod pieces;
+mod sums;
 mod table;
 mod vectors;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_history::{ChunkWriter, Draft, FileId, Movements};
+use tidewater_history::{ChunkWriter, Draft, FileId, Movements, Sums};
 use tidewater_ledger::{Bucket, Fingerprint};
 use tidewater_protocol::{BlockResults, Cut, CutNumber, Digest, Height, Position};
 use tidewater_storage::Error;
@@ -39,7 +39,7 @@ pub(super) struct Chunking {
 
 enum Stage {
     Adding(Box<ChunkWriter>),
-    Publishing(Box<Cut>),
+    Publishing(Box<Cut>, Sums),
 }
 
 impl Chunking {
@@ -78,7 +78,7 @@ impl Chunking {
             + (newest.height.0 - self.before.height.0);
         let buffered_bytes = match &self.stage {
             Stage::Adding(writer) => writer.buffered_bytes() + writer.books_bytes() as usize,
-            Stage::Publishing(_) => 0,
+            Stage::Publishing(..) => 0,
         };
         headers.map(|it| u64::from(it.size_bytes)).sum::<u64>()
             + items * OVERHEAD_BYTES
@@ -114,7 +114,7 @@ impl Chunking {
             draft.append(&self.unwritten)?;
             self.written_bytes += std::mem::take(&mut self.unwritten).len();
         }
-        let Stage::Publishing(cut) = &self.stage else { return Ok(Step::Advanced) };
+        let Stage::Publishing(cut, sums) = &self.stage else { return Ok(Step::Advanced) };
         draft.publish(FileId::chunk(cut))?;
         // A seal says that its signers hold the chunk, and only now can it be made again without a restart.
         let sampled_bytes = shared.store.options().sampled_bytes;
@@ -123,6 +123,7 @@ impl Chunking {
             *self = Self::new(self.number, self.before);
             return Ok(Step::Waiting);
         }
+        shared.history.shelf().keep_sums(FileId::chunk(cut), sums.clone());
         let next = Movements::new(cut.next_position);
         shared.history.keep_movements(cut, std::mem::replace(&mut self.movements, next));
         Ok(Step::Complete(**cut))
@@ -175,8 +176,9 @@ impl Chunking {
                 (self.bucket, self.ids) = (Bucket(self.bucket.0 + 1), None);
             }
         } else {
+            let sums = writer.sums();
             let (cut, rest) = std::mem::take(&mut **writer).finish(due.epoch);
-            (self.stage, self.unwritten) = (Stage::Publishing(cut.into()), rest.into());
+            (self.stage, self.unwritten) = (Stage::Publishing(cut.into(), sums), rest.into());
         }
         Some(())
     }

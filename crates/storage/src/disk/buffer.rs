@@ -16,6 +16,9 @@ use parking_lot::Mutex;
 pub const SECTOR_BYTES: usize = 4096;
 /// A larger write goes to the kernel in parts. Its aligned copy would need fresh memory just when the log is late.
 pub const WRITE_BYTES: usize = 4 << 20;
+/// The most that history or a check asks of a disk at a time. A sync takes several requests, and each may
+/// queue behind so much (`journal/syncs-come-first.md`).
+pub const REQUEST_BYTES: usize = 1 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The allocator keeps smaller blocks by itself.
 const LEAST_KEPT_BYTES: usize = 512 << 10;

@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use buffer::{Buffer, is_aligned};
+pub use buffer::{Buffer, REQUEST_BYTES, is_aligned};
 pub(crate) use buffer::{SECTOR_BYTES, WRITE_BYTES};
 pub use folder::{Folder, create_folder};
 pub use objects::{Caching, Listed, Objects, Pieces};

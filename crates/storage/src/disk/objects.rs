@@ -39,6 +39,7 @@ pub trait Objects: Send + Sync {
     fn put(&self, name: &str, source: Pieces) -> io::Result<()>;
 
     /// Makes a synced file, which never changes, a new object without a copy. Only a folder on its file system can.
+    /// An object of that name must be that very file.
     fn link(&self, _name: &str, _file: &Path) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }

@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::{fs, io};
 
-use super::buffer::{Buffer, SECTOR_BYTES, is_aligned};
+use super::buffer::{Buffer, REQUEST_BYTES, SECTOR_BYTES, is_aligned};
 
 /// Fills `buffer` from `offset`, past the page cache, or fails with [`io::ErrorKind::UnexpectedEof`].
 pub fn read_uncached(file: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -25,7 +25,8 @@ pub fn read_uncached(file: &fs::File, offset: u64, buffer: &mut [u8]) -> io::Res
 fn read_blocks(direct: &fs::File, offset: u64, blocks: &mut [u8], wanted: usize) -> io::Result<()> {
     let mut filled = 0;
     while filled < wanted {
-        let count = direct.read_at(&mut blocks[filled..], offset + filled as u64)?;
+        let end = blocks.len().min(filled + REQUEST_BYTES);
+        let count = direct.read_at(&mut blocks[filled..end], offset + filled as u64)?;
         filled += count;
         if filled < wanted && (count == 0 || !count.is_multiple_of(SECTOR_BYTES)) {
             return Err(io::ErrorKind::UnexpectedEof.into());
