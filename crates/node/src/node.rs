@@ -159,7 +159,7 @@ fn spawn_ledger_threads(
     group.spawn("gather", threads::gather)?;
     let tally = keeper.tally();
     group.spawn("tally", |parts| threads::tally(parts, tally))?;
-    group.spawn_at(Priority::Upkeep, "keeper", |parts| threads::keep(parts, keeper))?;
+    group.spawn_at(Priority::Bulk, "keeper", |parts| threads::keep(parts, keeper))?;
     for began in [Instant::now(); tidewater_archive::PARALLEL_FILES] {
         group.spawn_at(Priority::Upkeep, "archive", move |parts| threads::archive(parts, began))?;
     }

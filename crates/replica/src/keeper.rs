@@ -1,6 +1,7 @@
 //! Work that nobody waits for: mending and trimming the write log.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_storage::Error;
@@ -12,6 +13,9 @@ use crate::repair::RecentBlocks;
 use crate::shared::{Shared, unless_fatal};
 use crate::trimmer::Trimmer;
 use crate::{Coder, Repairer, Scrubber, Tally, Undone};
+
+/// A log that has been written so lately will soon be again.
+const BUSY_WRITER: Duration = Duration::from_millis(100);
 
 /// What the keeper has last seen, or been told by the node.
 #[derive(Clone, Copy, Default)]
@@ -45,20 +49,41 @@ pub struct Keeper {
     start: Start,
     /// Those of repair and the scrub.
     pulses: Arc<Pulses>,
+    /// The store's count of durable records, and when that was first seen.
+    written: (u64, Duration),
 }
 
 impl Keeper {
     pub(crate) fn new(shared: Arc<Shared>, start: Start) -> Self {
-        let (trimmer, (recent, pulses)) = (Trimmer::new(&shared), Default::default());
-        Self { shared, recent, trimmer, start, pulses }
+        let (trimmer, (recent, pulses, written)) = (Trimmer::new(&shared), Default::default());
+        Self { shared, recent, trimmer, start, pulses, written }
     }
 
     /// Does one step. Call it about ten times a second, and again at once while it returns `true`.
     pub fn step(&mut self) -> Result<bool, Error> {
+        self.work(false)
+    }
+
+    /// The same on a thread of its own. While the log's writer is busy, syncs are left to that, since it
+    /// must not wait for a thread of lower priority. `now` is by any clock that never goes back.
+    pub fn step_beside_writer(&mut self, now: Duration) -> Result<bool, Error> {
+        let count = self.shared.store.durable_count();
+        if count != self.written.0 {
+            self.written = (count, now);
+        }
+        self.work(now < self.written.1 + BUSY_WRITER)
+    }
+
+    fn work(&mut self, is_writer_busy: bool) -> Result<bool, Error> {
+        let store = &self.shared.store;
         self.shared.follow_duty();
         let mended = self.recent.step(&self.shared)?;
-        unless_fatal(self.shared.store.maintain())?;
+        unless_fatal(if is_writer_busy { store.reclaim() } else { store.maintain() })?;
         self.shared.outlook.0.lock().mended_damage = mended;
+        // A seal should be durable before the log is trimmed on its word.
+        if is_writer_busy && store.has_staged_seal() {
+            return Ok(false);
+        }
         Ok(unless_fatal(self.trimmer.step(&self.shared))? == Some(true))
     }
 

@@ -16,6 +16,10 @@ const STRAIN_FACTOR: u32 = 8;
 const CALM_BYTES_PER_S: f64 = 250e6;
 const STRAINED_BYTES_PER_S: f64 = 8e6;
 
+/// Under strain, upkeep that has no pace rests for so many times as long as it has worked, within a bound.
+const REST_FACTOR: u32 = 3;
+const LONGEST_REST: Duration = Duration::from_secs(1);
+
 /// Until when this machine counts as short of disk or CPU. Clones are the same.
 #[derive(Clone, Default)]
 pub struct Strain(Arc<Mutex<Option<Instant>>>);
@@ -25,6 +29,16 @@ impl Strain {
     pub fn on_synced(&self, queued: Instant) {
         let (took, mut until) = (queued.elapsed(), self.0.lock());
         *until = (*until).max((took > SLOW_SYNC).then(|| queued + took * (1 + STRAIN_FACTOR)));
+    }
+
+    /// How long to rest after a step of upkeep that `began` then, and has no backlog to go by.
+    pub fn rest_after(&self, began: Instant) -> Duration {
+        let now = Instant::now();
+        ((now - began) * REST_FACTOR * u32::from(self.is_felt(now))).min(LONGEST_REST)
+    }
+
+    fn is_felt(&self, now: Instant) -> bool {
+        Some(now) < *self.0.lock()
     }
 }
 
@@ -55,7 +69,7 @@ impl Pace {
     }
 
     fn rest(&self, now: Instant, size_bytes: usize, backlog: f64) -> Option<Duration> {
-        let is_strained = Some(now) < *self.strain.0.lock();
+        let is_strained = self.strain.is_felt(now);
         let least_rate = STRAINED_BYTES_PER_S / (1.0 - backlog).max(0.0);
         let rate = if is_strained { least_rate } else { least_rate.max(CALM_BYTES_PER_S) };
         let price = Duration::from_secs_f64(size_bytes as f64 / rate);
@@ -103,6 +117,16 @@ mod tests {
         let done = done_mb(60);
         assert_eq!(done.iter().sum::<usize>(), 80 * 120);
         assert!(done.iter().all(|&mb| mb <= 256), "{done:?}");
+    }
+
+    #[test]
+    fn upkeep_without_a_pace_rests_only_under_strain_and_within_a_bound() {
+        let (strain, now) = (Strain::default(), Instant::now());
+        let after = |ms| strain.rest_after(now - Duration::from_millis(ms));
+        assert_eq!(after(100), Duration::ZERO);
+        *strain.0.lock() = Some(now + Duration::from_secs(3_600));
+        assert!(after(100) >= Duration::from_millis(300));
+        assert_eq!(after(5_000), LONGEST_REST);
     }
 
     #[test]

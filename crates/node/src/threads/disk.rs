@@ -128,8 +128,10 @@ pub(crate) fn cut(parts: &Parts, mut cutter: Cutter) -> Result<(), Stop> {
 
 pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
     let Parts { mailboxes, metrics, evidence, .. } = parts;
+    let started = Instant::now();
     loop {
-        let has_more = keeper.step()?;
+        let began = Instant::now();
+        let has_more = keeper.step_beside_writer(began - started)?;
         let voters = parts.queries.progress.borrow().status.voting_peers.clone();
         let links = parts.links.statistics().filter(|(_, link)| link.is_connected());
         let (connected, seat) = (SignerSet::from_iter(links.map(|(peer, _)| peer)), parts.seat());
@@ -144,7 +146,8 @@ pub(crate) fn keep(parts: &Parts, mut keeper: Keeper) -> Result<(), Stop> {
             mailboxes.tell_core(Input::Missing(missing));
         }
         evidence.save();
-        mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
+        let rest = parts.archiving.strain.rest_after(began).min(UPKEEP_INTERVAL);
+        mailboxes.rest(if has_more { rest } else { UPKEEP_INTERVAL })?;
     }
 }
 
@@ -165,16 +168,23 @@ pub(crate) fn tally(parts: &Parts, mut tally: Tally) -> Result<(), Stop> {
 pub(crate) fn repair(parts: &Parts, mut repairer: Repairer) -> Result<(), Stop> {
     let started = Instant::now();
     loop {
-        let has_more = repairer.step(started.elapsed())?;
-        let interval = if repairer.is_fetching() { FETCHING_INTERVAL } else { UPKEEP_INTERVAL };
-        parts.mailboxes.rest(if has_more { Duration::ZERO } else { interval })?;
+        let began = Instant::now();
+        let has_more = repairer.step(began - started)?;
+        parts.mailboxes.rest(match (has_more, repairer.is_fetching()) {
+            (true, true) => Duration::ZERO,
+            (true, false) => parts.archiving.strain.rest_after(began),
+            (false, true) => FETCHING_INTERVAL,
+            (false, false) => UPKEEP_INTERVAL,
+        })?;
     }
 }
 
 pub(crate) fn scrub(parts: &Parts, mut scrubber: Scrubber) -> Result<(), Stop> {
     let started = Instant::now();
     loop {
-        let has_more = scrubber.step(started.elapsed())?;
-        parts.mailboxes.rest(if has_more { Duration::ZERO } else { UPKEEP_INTERVAL })?;
+        let began = Instant::now();
+        let has_more = scrubber.step(began - started)?;
+        let rest = parts.archiving.strain.rest_after(began);
+        parts.mailboxes.rest(if has_more { rest } else { UPKEEP_INTERVAL })?;
     }
 }

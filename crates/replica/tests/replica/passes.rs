@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewater_archive::ArchiveConfig;
 use tidewater_history::{Archive, Archiver, Caching, FileId, Work};
-use tidewater_lab_disk::MemoryDisk;
+use tidewater_lab_disk::{Controls, FaultyDisk, MemoryDisk};
 use tidewater_protocol::{Block, Cut, Epoch, Height};
 use tidewater_replica::Replica;
 use tidewater_storage::disk::Folder;
@@ -20,10 +20,10 @@ use crate::history::{BLOCKS, History};
 use crate::rig::Rig;
 
 /// In a batch that no sample reads.
-const HIDDEN_BYTE: usize = 300_000;
+pub const HIDDEN_BYTE: usize = 300_000;
 
 /// A cut has about 700 kB, and takes 35 s.
-fn heavy() -> History {
+pub fn heavy() -> History {
     History::of(TestNetwork::with_cuts(4, 700)).made_heavy()
 }
 
@@ -193,17 +193,18 @@ fn a1_a_listing_does_not_vouch_for_a_sealed_copy_that_was_found_damaged_before_a
 }
 
 /// A validator on a real disk, with its archive beside its data folder.
-struct InFolders {
-    root: tempfile::TempDir,
-    archive: Arc<Archive>,
-    chunks: Arc<tidewater_history::History>,
-    store: Store,
-    archiver: Archiver,
-    replica: Replica,
+pub struct InFolders {
+    pub root: tempfile::TempDir,
+    pub controls: Controls,
+    pub archive: Arc<Archive>,
+    pub chunks: Arc<tidewater_history::History>,
+    pub store: Store,
+    pub archiver: Archiver,
+    pub replica: Replica,
 }
 
 impl InFolders {
-    fn new(network: &TestNetwork, local_bytes: u64, is_marked: bool) -> Self {
+    pub fn new(network: &TestNetwork, local_bytes: u64, is_marked: bool) -> Self {
         let root = tempfile::tempdir().unwrap();
         let identity = Identity { network: network.committee.network(), owner: 0 };
         let mut config = ArchiveConfig { needs_marker: !is_marked, ..ArchiveConfig::default() };
@@ -211,16 +212,18 @@ impl InFolders {
         config.begin(&Archive::prefix_of(identity)).unwrap();
         let archive = Arc::new(Archive::new(config.objects().unwrap(), identity, [0; 32]));
         let data = Arc::new(Folder::open(root.path().join("data")).unwrap());
+        let controls = Controls::default();
+        let data = Arc::new(FaultyDisk::new(data, &controls));
         let store = Store::open(data, identity, Options::tiny()).unwrap();
         let chunks = tidewater_history::History::beside(&store, Some(archive.clone()));
         let archiver = Archiver::new(archive.clone(), chunks.clone(), store.clone(), local_bytes);
         let (committee, opening) = (network.committee.clone(), &network.opening_balances);
         let replica = Replica::open(store.clone(), chunks.clone(), committee, opening).unwrap();
-        Self { root, archive, chunks, store, archiver, replica }
+        Self { root, controls, archive, chunks, store, archiver, replica }
     }
 
     /// Gives the chunk, if the block ends a cut.
-    fn run(&mut self, history: &History, block: &Arc<Block>) -> Option<FileId> {
+    pub fn run(&mut self, history: &History, block: &Arc<Block>) -> Option<FileId> {
         let (network, replica) = (&history.network, &mut self.replica);
         let mut writes = Vec::from_iter(history.batches_of(block).into_iter().map(Write::Batch));
         writes.push(Write::Commit(network.commit(std::slice::from_ref(block))));
@@ -232,7 +235,7 @@ impl InFolders {
         Some(FileId::chunk(&self.chunks.table().newest().unwrap()))
     }
 
-    fn path_of(&self, id: FileId) -> PathBuf {
+    pub fn path_of(&self, id: FileId) -> PathBuf {
         self.root.path().join("data").join(id.name())
     }
 }

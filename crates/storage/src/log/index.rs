@@ -16,6 +16,8 @@ pub struct Index {
     damaged: BTreeSet<Key>,
     /// How many have, since the start.
     pub damage_count: u64,
+    /// How many records it has taken in.
+    pub inserted_count: u64,
 }
 
 impl Index {
@@ -25,6 +27,7 @@ impl Index {
 
     /// Takes in the log's next record. A release takes its batch out.
     pub fn insert(&mut self, key: Key, location: Location) {
+        self.inserted_count += 1;
         if key.kind == Kind::Release {
             let batch = Key { kind: Kind::Batch, ..key };
             self.released.extend(self.places.remove(&batch));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Log;
 use crate::Error;
-use crate::record::{HEADER_BYTES, Key, Location, Record};
+use crate::record::{HEADER_BYTES, Key, Kind, Location, Record};
 
 impl Log {
     /// The newest record under `key`.
@@ -48,6 +48,16 @@ impl Log {
     /// The least key in `keys` that has a durable record.
     pub fn first_key(&self, keys: RangeInclusive<Key>) -> Option<Key> {
         self.state.read().index.range(keys).next().map(|(key, _)| key)
+    }
+
+    /// Whether a record of this kind waits for the next write.
+    pub fn has_staged(&self, kind: Kind) -> bool {
+        self.state.read().staged.iter().any(|record| record.key.kind == kind)
+    }
+
+    /// How many records have become durable.
+    pub fn durable_count(&self) -> u64 {
+        self.state.read().index.inserted_count
     }
 
     /// Where the durable record under `key` lies.

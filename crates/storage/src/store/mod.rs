@@ -22,7 +22,7 @@ use self::cache::BatchCache;
 pub use self::chain::page_of;
 pub use self::trimming::TrimPoint;
 use crate::log::Log;
-use crate::record::{Key, Record};
+use crate::record::{Key, Kind, Record};
 use crate::volume::Volume;
 use crate::{Disk, Error, Identity, Options, Recovery, VotingEntry, VotingHistory, VotingLog};
 
@@ -136,7 +136,22 @@ impl Store {
     pub fn maintain(&self) -> Result<(), Error> {
         // This is what makes room, so a full disk must not skip it.
         let synced = self.sync();
-        self.log.reclaim().and(synced)
+        self.reclaim().and(synced)
+    }
+
+    /// The same without the sync, so it never holds up a writer.
+    pub fn reclaim(&self) -> Result<(), Error> {
+        self.log.reclaim()
+    }
+
+    /// It rises with every sync that has something to write.
+    pub fn durable_count(&self) -> u64 {
+        self.log.durable_count()
+    }
+
+    /// Whether a seal has been put, and is not durable yet.
+    pub fn has_staged_seal(&self) -> bool {
+        self.log.has_staged(Kind::Seal)
     }
 
     /// The free space on the disk, the reserve included.
