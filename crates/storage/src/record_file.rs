@@ -57,12 +57,19 @@ impl RecordFile {
 
     /// The whole file, with zeros in place of the sectors that fail a second read too.
     pub fn read_all_but_bad_sectors(&self) -> Result<Buffer, Error> {
-        self.read_around_bad_sectors().map(|(bytes, _)| bytes)
+        self.read_start_but_bad_sectors(u64::MAX)
+    }
+
+    /// The same, but only the sectors before `end`.
+    pub fn read_start_but_bad_sectors(&self, end: u64) -> Result<Buffer, Error> {
+        self.read_around_bad_sectors(end).map(|(bytes, _)| bytes)
     }
 
     /// Also says where the last bad sector ends, or 0.
-    fn read_around_bad_sectors(&self) -> Result<(Buffer, u64), Error> {
-        let size_bytes = self.size_bytes()?;
+    fn read_around_bad_sectors(&self, end: u64) -> Result<(Buffer, u64), Error> {
+        let size_bytes = self
+            .size_bytes()?
+            .min(end.checked_next_multiple_of(SECTOR_BYTES as u64).unwrap_or(end));
         match self.read_uncached(0, size_bytes) {
             Err(Error::Damaged { .. }) => {}
             outcome => return Ok((outcome?, 0)),
@@ -84,8 +91,8 @@ impl RecordFile {
     /// A sector that cannot be read looks like a tear, but may hold what was synced, and may be
     /// readable again. So it is left in place, as damage.
     pub fn read_up_to_a_tear(&self) -> Result<Buffer, Error> {
-        let (mut bytes, bad_until) = self.read_around_bad_sectors()?;
-        let tear = Scan::of(self.seal, &bytes).tear;
+        let (mut bytes, bad_until) = self.read_around_bad_sectors(u64::MAX)?;
+        let tear = Scan::tear_in(self.seal, &bytes);
         bytes.truncate(tear.filter(|&tear| tear >= bad_until).map_or(usize::MAX, |it| it as usize));
         Ok(bytes)
     }
@@ -147,6 +154,11 @@ impl RecordWriter {
             Err(Error::Full) => self.file.cut(self.size_bytes).and(Err(Error::Full)),
             outcome => outcome,
         }
+    }
+
+    /// Syncs for the last time. If the file has had an earlier use, what is left of that goes.
+    pub fn finish(self) -> Result<(), Error> {
+        self.file.cut(self.size_bytes)
     }
 
     pub fn sync(&mut self) -> Result<(), Error> {

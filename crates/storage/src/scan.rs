@@ -30,19 +30,40 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub fn of(seal: Seal, bytes: &'a [u8]) -> Self {
+        Self::unless(seal, bytes, |_, _| false)
+    }
+
+    /// Only the [tear](Self::tear). A file in the space of an older one has a long one, which need
+    /// not be searched byte by byte: writes are padded, so they begin only at multiples of a power of
+    /// two that is larger than any padding.
+    pub fn tear_in(seal: Seal, bytes: &'a [u8]) -> Option<u64> {
+        let is_last_write = |gap: u64, most_padding_bytes: u16| {
+            let step = (u64::from(most_padding_bytes) + 1).next_power_of_two();
+            let starts = (gap.next_multiple_of(step)..bytes.len() as u64).step_by(step as usize);
+            let mut headers = starts.filter_map(|at| seal.decode_header(&bytes[at as usize..], at));
+            step > 1 && !headers.any(|header| header.follows_sync)
+        };
+        Self::unless(seal, bytes, is_last_write).tear
+    }
+
+    /// Ends at the first gap that `is_end`, given its offset and the most padding before it.
+    fn unless(seal: Seal, bytes: &'a [u8], is_end: impl Fn(u64, u16) -> bool) -> Self {
         let mut scan = Self { records: Vec::new(), gaps: Vec::new(), tear: None };
         let mut offset = 0;
-        let mut is_in_gap = false;
+        let (mut is_in_gap, mut most_padding_bytes) = (false, 0);
         while let Some(rest) = bytes.get(offset as usize..).filter(|rest| !rest.is_empty()) {
             let Some(header) = seal.decode_header(rest, offset) else {
                 if !std::mem::replace(&mut is_in_gap, true) {
                     scan.gaps.push(offset);
                     scan.tear.get_or_insert(offset);
+                    if is_end(offset, most_padding_bytes) {
+                        break;
+                    }
                 }
                 offset += 1;
                 continue;
             };
-            is_in_gap = false;
+            (is_in_gap, most_padding_bytes) = (false, most_padding_bytes.max(header.padding_bytes));
             let body = seal.checked_body(&header, rest);
             scan.push(Found { header, extent: Extent::of(&header, offset), body });
             offset += header.stride_bytes();

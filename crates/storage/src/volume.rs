@@ -22,6 +22,12 @@ pub struct Volume {
     fuse: Fuse,
 }
 
+/// A file that waits to be overwritten. It has a draft's name, so a start removes it.
+pub struct Spare {
+    pub name: String,
+    file: Arc<dyn File>,
+}
+
 impl Volume {
     pub fn new(disk: Arc<dyn Disk>, key: FolderKey) -> Self {
         Self { disk, key, fuse: Fuse::default() }
@@ -78,6 +84,33 @@ impl Volume {
         let file = self.fuse.write("create", name, || self.disk.create(name, WriteMode::Direct))?;
         self.sync_names()?;
         Ok(RecordWriter::new(self.records(name, file)))
+    }
+
+    /// Takes a log file out of use, but keeps its space. `None` if the disk cannot do that.
+    pub fn set_aside(&self, name: &str) -> Result<Option<Spare>, Error> {
+        let Some(file) = self.disk.reuse(name) else { return Ok(None) };
+        let spare = Spare { name: draft_name(name), file };
+        Ok(self.try_rename(name, &spare.name)?.then_some(spare))
+    }
+
+    /// Starts a log file in the space of a spare one. The name comes first: under the old one, new
+    /// records would look like damage.
+    pub fn create_in(&self, spare: Spare, name: &str) -> Result<RecordWriter, Error> {
+        if !self.try_rename(&spare.name, name)? {
+            self.remove(&spare.name)?;
+            return self.create(name);
+        }
+        self.sync_names()?;
+        Ok(RecordWriter::new(self.records(name, spare.file)))
+    }
+
+    /// Says whether it did. It does not if the file has gone, or the folder has no room for the name.
+    fn try_rename(&self, from: &str, to: &str) -> Result<bool, Error> {
+        let renamed = self.fuse.write("rename", from, || match self.disk.rename(from, to) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            outcome => outcome.map(|()| true),
+        });
+        if matches!(renamed, Err(Error::Full)) { Ok(false) } else { renamed }
     }
 
     /// Writes a small file that holds `record` twice, so that one bad sector does not lose it. It appears

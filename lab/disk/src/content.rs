@@ -22,6 +22,8 @@ pub struct Content {
     discarded_bytes: usize,
     /// The file as it was before a truncation that has not been synced.
     untruncated: Option<Box<Content>>,
+    /// The place and the former bytes of each overwrite that has not been.
+    overwritten: Vec<(usize, Vec<u8>)>,
 }
 
 impl Content {
@@ -61,6 +63,17 @@ impl Content {
         Arc::make_mut(&mut self.bytes)
     }
 
+    pub fn write(&mut self, start: usize, bytes: &[u8]) {
+        let (over, beyond) = bytes.split_at(bytes.len().min(self.len() - start));
+        if !over.is_empty() {
+            let former = self.bytes_mut().splice(start..start + over.len(), over.iter().copied());
+            let former = former.collect();
+            self.overwritten.push((start, former));
+            self.discarded_bytes = 0;
+        }
+        self.bytes_mut().extend_from_slice(beyond);
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.len().saturating_sub(self.discarded_bytes) as u64
     }
@@ -85,12 +98,27 @@ impl Content {
     pub fn sync(&mut self) {
         self.synced_bytes = self.len();
         self.untruncated = None;
+        self.overwritten.clear();
     }
 
-    /// The unsynced end is lost, kept, or cut anywhere with sectors zeroed or scrambled.
+    /// The unsynced end is lost, kept, or cut anywhere with sectors zeroed or scrambled. Any
+    /// overwritten sector may have its former bytes too.
     pub fn after_power_loss(&self, random: &mut ChaCha8Rng) -> Self {
         let untruncated = self.untruncated.as_deref().filter(|_| random.random());
         let mut left = untruncated.unwrap_or(self).clone();
+        for (start, former) in std::mem::take(&mut left.overwritten) {
+            let (fate, bytes) = (random.random_range(0..4), left.bytes_mut());
+            let new = bytes.get_mut(start..).unwrap_or_default().chunks_mut(SECTOR_BYTES);
+            for (sector, former) in new.zip(former.chunks(SECTOR_BYTES)) {
+                let size_bytes = sector.len().min(former.len());
+                match fate {
+                    0 => {}
+                    1 => tear(&mut sector[..size_bytes], random),
+                    2 if random.random() => {}
+                    _ => sector[..size_bytes].copy_from_slice(&former[..size_bytes]),
+                }
+            }
+        }
         let unsynced = left.synced_bytes..left.len();
         if !unsynced.is_empty() {
             match random.random_range(0..4) {

@@ -97,6 +97,10 @@ impl Disk for FaultyDisk {
         self.inner.create(name, mode).map(|file| self.wrap(file))
     }
 
+    fn reuse(&self, name: &str) -> Option<Arc<dyn File>> {
+        self.inner.reuse(name).map(|file| self.wrap(file))
+    }
+
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.inner.open(name).map(|file| self.wrap(file))
     }

@@ -186,7 +186,12 @@ impl MemoryDisk {
     }
 
     fn file(&self, inode: Inode, alignment_bytes: usize) -> Arc<dyn File> {
-        Arc::new(MemoryFile { device: self.device.clone(), inode, alignment_bytes })
+        Arc::new(MemoryFile {
+            device: self.device.clone(),
+            inode,
+            alignment_bytes,
+            end: Mutex::default(),
+        })
     }
 }
 
@@ -250,6 +255,13 @@ impl Disk for MemoryDisk {
         Ok(self.file(inode, if mode == WriteMode::Direct { self.alignment_bytes } else { 1 }))
     }
 
+    /// Like a real one, it does that only where writes are direct.
+    fn reuse(&self, name: &str) -> Option<Arc<dyn File>> {
+        let (device, alignment_bytes) = (self.device.clone(), self.alignment_bytes);
+        let inode = device.lock().inode(name).ok().filter(|_| alignment_bytes > 1)?;
+        Some(Arc::new(MemoryFile { device, inode, alignment_bytes, end: Some(0).into() }))
+    }
+
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(self.file(self.device.lock().inode(name)?, 1))
     }
@@ -291,6 +303,8 @@ struct MemoryFile {
     device: Arc<Mutex<Device>>,
     inode: Inode,
     alignment_bytes: usize,
+    /// Where the next append goes, if the file is being reused.
+    end: Mutex<Option<usize>>,
 }
 
 impl MemoryFile {
@@ -317,8 +331,13 @@ impl File for MemoryFile {
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         assert!(bytes.len().is_multiple_of(self.alignment_bytes), "a direct write is misaligned");
-        let fitting = self.device.lock().available_bytes().min(bytes.len() as u64);
-        self.change(|content| content.bytes_mut().extend_from_slice(&bytes[..fitting as usize]))?;
+        let (mut end, size_bytes) = (self.end.lock(), self.inode.lock().len());
+        let start = end.map_or(size_bytes, |end| end.min(size_bytes));
+        let room_bytes = self.device.lock().available_bytes();
+        let fitting =
+            room_bytes.saturating_add((size_bytes - start) as u64).min(bytes.len() as u64);
+        self.change(|content| content.write(start, &bytes[..fitting as usize]))?;
+        *end = end.map(|_| start + fitting as usize);
         self.device.lock().written_bytes += fitting;
         if fitting < bytes.len() as u64 { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }

@@ -5,9 +5,10 @@ use std::fs::{self, OpenOptions, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::buffer::{Buffer, SECTOR_BYTES, WRITE_BYTES, is_aligned};
 use super::{Disk, File, Overlay, WriteMode};
@@ -86,13 +87,22 @@ impl Disk for Folder {
             WriteMode::Direct => platform::open_direct(&path),
             WriteMode::Buffered => None,
         };
-        Ok(Arc::new(RealFile { file, direct }))
+        Ok(Arc::new(RealFile { file, direct, end: AtomicU64::new(0) }))
+    }
+
+    fn reuse(&self, name: &str) -> Option<Arc<dyn File>> {
+        let path = self.path.join(name);
+        // Under another name, the file may be somebody's backup.
+        fs::symlink_metadata(&path).ok().filter(|it| it.is_file() && it.nlink() == 1)?;
+        let file = OpenOptions::new().read(true).write(true).open(&path).ok()?;
+        let direct = Some(platform::open_direct(&path)?);
+        Some(Arc::new(RealFile { file, direct, end: AtomicU64::new(0) }))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let file =
             OpenOptions::new().read(true).append(self.is_writable).open(self.path.join(name))?;
-        Ok(Arc::new(RealFile { file, direct: None }))
+        Ok(Arc::new(RealFile { file, direct: None, end: AtomicU64::new(0) }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -135,6 +145,8 @@ struct RealFile {
     file: fs::File,
     /// A second handle, for appends that bypass the page cache.
     direct: Option<fs::File>,
+    /// Where the next of those goes.
+    end: AtomicU64,
 }
 
 impl File for RealFile {
@@ -155,19 +167,24 @@ impl File for RealFile {
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        match &self.direct {
-            Some(direct) if is_aligned(bytes) => (&*direct).write_all(bytes),
-            Some(direct) => bytes.chunks(WRITE_BYTES).try_for_each(|part| {
-                let mut aligned = Buffer::with_capacity(part.len());
-                aligned.extend_from_slice(part);
-                (&*direct).write_all(&aligned)
-            }),
-            None => (&self.file).write_all(bytes),
+        let Some(direct) = &self.direct else { return (&self.file).write_all(bytes) };
+        let write = |aligned: &[u8]| {
+            direct.write_all_at(aligned, self.end.load(Relaxed))?;
+            self.end.fetch_add(aligned.len() as u64, Relaxed);
+            Ok(())
+        };
+        if is_aligned(bytes) {
+            return write(bytes);
         }
+        bytes.chunks(WRITE_BYTES).try_for_each(|part| {
+            let mut aligned = Buffer::with_capacity(part.len());
+            aligned.extend_from_slice(part);
+            write(&aligned)
+        })
     }
 
     fn truncate(&self, size_bytes: u64) -> io::Result<()> {
-        self.file.set_len(size_bytes)
+        self.file.set_len(size_bytes).map(|()| _ = self.end.fetch_min(size_bytes, Relaxed))
     }
 
     fn discard(&self, range: Range<u64>) -> io::Result<()> {
@@ -202,7 +219,7 @@ mod platform {
             return None;
         }
         OpenOptions::new()
-            .append(true)
+            .write(true)
             .custom_flags(OFlags::DIRECT.bits().cast_signed())
             .open(path)
             .ok()

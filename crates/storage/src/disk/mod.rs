@@ -1,4 +1,4 @@
-//! The little that storage asks of a disk: one flat folder of files that only grow.
+//! The little that storage asks of a disk: one flat folder of files that are each written once, from start to end.
 //!
 //! Nothing is durable until it is synced. A file's bytes survive a power loss after
 //! [`File::sync`]; its name, or the removal of its name, after [`Disk::sync_names`]. Of the
@@ -36,6 +36,12 @@ pub enum WriteMode {
 pub trait Disk: Send + Sync {
     /// Makes an empty file, in place of any of that name.
     fn create(&self, name: &str, mode: WriteMode) -> io::Result<Arc<dyn File>>;
+
+    /// Opens a file to be written anew, as by [`WriteMode::Direct`], in the space that it has. Appends begin at
+    /// its start, and its old bytes stay behind them. `None` if that cannot be done or would gain nothing.
+    fn reuse(&self, _name: &str) -> Option<Arc<dyn File>> {
+        None
+    }
 
     /// Opens a file that exists. It stays readable after its name is removed.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
@@ -82,7 +88,7 @@ pub trait File: Send + Sync {
     /// be spared a copy.
     fn alignment_bytes(&self) -> usize;
 
-    /// Adds to the end. After an error, some of the bytes may have been added.
+    /// Adds after the last append. After an error, some of the bytes may have been added.
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
 
     /// Cuts the file to a shorter length.

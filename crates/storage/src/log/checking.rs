@@ -32,10 +32,12 @@ impl Log {
     /// Reads a segment from the device, and notes each record that it should hold and does not.
     pub fn check_segment(&self, segment: u64) -> Result<(), Error> {
         let mut expected = Vec::from_iter(self.state.read().index.live_in(segment));
+        let end = expected.iter().map(|(_, location)| location.extent.end()).max();
         self.segments.close(segment);
         let read = || {
             let file = self.segments.open(segment)?;
-            let bytes = file.read_all_but_bad_sectors()?;
+            // The open segment may go on with what an earlier one has left.
+            let bytes = file.read_start_but_bad_sectors(end.unwrap_or(0))?;
             let records = Scan::of(file.seal(), &bytes).records.into_iter();
             Ok(records.filter_map(|it| it.body.map(|_| it.extent.offset)).collect())
         };

@@ -34,7 +34,7 @@ impl OpenSegment {
         body.extend(self.writer.size_bytes().to_le_bytes());
         match self.writer.append(&[&Record::new(Key::numbered(Kind::Contents, 0), body)]) {
             Err(Error::Full) => Ok(()),
-            appended => appended.and_then(|_| self.writer.sync()),
+            appended => appended.and_then(|_| self.writer.finish()),
         }
     }
 }

@@ -16,6 +16,8 @@ pub struct Index {
     damaged: BTreeSet<Key>,
     /// How many have, since the start.
     pub damage_count: u64,
+    /// The segments in which any has.
+    pub flawed_segments: BTreeSet<u64>,
     /// How many records it has taken in.
     pub inserted_count: u64,
 }
@@ -43,6 +45,7 @@ impl Index {
     pub fn mark_damaged(&mut self, key: Key, location: Location) -> bool {
         let is_new = self.get(&key) == Some(location) && self.damaged.insert(key);
         self.damage_count += u64::from(is_new);
+        self.flawed_segments.extend(is_new.then_some(location.segment));
         is_new
     }
 
@@ -82,5 +85,6 @@ impl Index {
             self.damaged.remove(&key);
         }
         self.segments.remove(&segment);
+        self.flawed_segments.remove(&segment);
     }
 }

@@ -122,7 +122,7 @@ impl Log {
 
     fn create_open_segment(&self) -> Result<RecordWriter, Error> {
         let number = self.state.read().open_segment;
-        let writer = self.volume.create(&segments::file_name(number))?;
+        let writer = self.segments.create(number)?;
         self.state.write().index.add_segment(number);
         Ok(writer)
     }

@@ -9,11 +9,13 @@ use crate::record::{Key, Kind, Location, Record};
 const COPIED_SHARE: u64 = 8;
 
 impl Log {
-    /// Gives back the space of the batches whose release is durable.
-    pub fn reclaim(&self) -> Result<(), Error> {
+    /// Gives back the space of the batches whose release is durable, and of spare segments beyond `most_spares`.
+    pub fn reclaim(&self, most_spares: usize) -> Result<(), Error> {
+        self.segments.shed_spares(most_spares)?;
         let mut released = self.state.write().index.take_released();
         released.sort_by_key(|location| location.segment);
         for batches in released.chunk_by(|one, other| one.segment == other.segment) {
+            let _freeing = self.segments.freeing.lock();
             let Ok(file) = self.segments.open(batches[0].segment) else { continue };
             batches.iter().try_for_each(|location| file.discard_body(location.extent))?;
             file.sync()?;
@@ -35,7 +37,7 @@ impl Log {
             );
             self.copy_to_the_end(kept)?;
             self.state.write().index.remove_segment(segment);
-            self.segments.remove(segment)?;
+            self.segments.remove(segment, 0)?;
             self.volume.sync_names()?;
         }
         Ok(())
@@ -59,7 +61,7 @@ impl Log {
     /// that `is_needed`. Says whether it did. `keep_proof` is given its last proof of a commit.
     pub fn trim(
         &self,
-        kept_segments: usize,
+        (kept_segments, most_spares): (usize, usize),
         is_needed: impl Fn(&Key) -> bool,
         keep_proof: impl FnOnce(Record),
     ) -> Result<bool, Error> {
@@ -80,7 +82,9 @@ impl Log {
         }
         self.copy_to_the_end(needed)?;
         proof.and_then(|(key, at)| self.read(key, at).ok()).map(keep_proof);
+        // A sector that has failed once may do so again.
+        let is_flawed = self.state.read().index.flawed_segments.contains(&oldest);
         self.state.write().index.remove_segment(oldest);
-        self.segments.remove(oldest).map(|()| true)
+        self.segments.remove(oldest, if is_flawed { 0 } else { most_spares }).map(|()| true)
     }
 }

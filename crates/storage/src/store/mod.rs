@@ -141,7 +141,7 @@ impl Store {
 
     /// The same without the sync, so it never holds up a writer.
     pub fn reclaim(&self) -> Result<(), Error> {
-        self.log.reclaim()
+        self.log.reclaim(self.most_spare_segments())
     }
 
     /// It rises with every sync that has something to write.

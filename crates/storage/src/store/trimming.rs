@@ -11,6 +11,8 @@ use crate::record::{Key, Kind, Record};
 
 /// At the target rate these reach back for a quarter of an hour.
 const MAX_TRIMMED_PROOFS: usize = 1_024;
+/// So many trimmed segments may wait to be overwritten: those of two full cuts.
+const MAX_SPARE_SEGMENTS: u64 = 8;
 
 /// A block up to which the write log is no longer needed.
 pub struct TrimPoint {
@@ -57,7 +59,17 @@ impl Store {
                 proofs.pop_first();
             }
         };
-        self.log.trim(kept_segments, |key| point.needs(key), keep_proof)
+        self.log.trim(
+            (kept_segments, self.most_spare_segments()),
+            |key| point.needs(key),
+            keep_proof,
+        )
+    }
+
+    /// They go before the disk is short of space.
+    pub(super) fn most_spare_segments(&self) -> usize {
+        let count = self.spare_bytes() / self.options().segment_bytes.max(1);
+        if self.is_full() { 0 } else { count.min(MAX_SPARE_SEGMENTS) as usize }
     }
 
     /// The lowest block in the write log from `height` on.
