@@ -74,6 +74,11 @@ impl Holding {
         self.found = if are_good { Signatures::Good } else { Signatures::Doubted };
     }
 
+    /// A batch that a reader has missed counts as executed, although its block may only be set aside.
+    pub fn await_execution(&mut self) {
+        self.stage = self.stage.min(Stage::Committed);
+    }
+
     pub fn is_stored(&self) -> bool {
         matches!(self.payload, Payload::Stored)
     }
@@ -116,6 +121,10 @@ impl Holdings {
     pub fn new(epoch: Epoch, committed_at: Timestamp) -> Self {
         let (batches, by_expiry, usage, counted_bytes) = Default::default();
         Self { batches, by_expiry, usage, counted_bytes, epoch, committed_at }
+    }
+
+    pub fn len(&self) -> usize {
+        self.batches.len()
     }
 
     pub fn get(&self, digest: &BatchDigest) -> Option<&Holding> {

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_links::Links;
-use tidewater_protocol::{BlockHeader, Epoch, Member, Uptime};
+use tidewater_protocol::{Epoch, Member, Uptime};
 use tidewater_replica::{Executor, Reader};
 use tidewater_storage::Store;
-use tidewater_validator::{HistoryStatus, Release};
+use tidewater_validator::{Cover, HistoryStatus, Release};
 use tokio::sync::watch;
 
 use crate::archiving::Archiving;
@@ -43,7 +43,7 @@ pub(crate) struct Parts {
     /// All that had been acked by this time has been executed here (C9).
     pub(crate) current_as_of: watch::Sender<Uptime>,
     /// The same for a block that only others have executed.
-    pub(crate) covered_as_of: watch::Sender<Option<(Uptime, BlockHeader)>>,
+    pub(crate) covered_as_of: watch::Sender<Option<Cover>>,
     pub(crate) clock: Arc<Clock>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) metrics: Arc<Metrics>,

@@ -14,6 +14,9 @@ use crate::repair::is_overdue;
 use crate::shared::Shared;
 use crate::uncut::LONGEST_CUT;
 
+/// The write log never grows to this. Its index is in memory, and a start reads all of it.
+const LONGEST_LOG_BYTES: u64 = 64 << 30;
+
 /// Says how much history is lacking, and which parts peers should be asked for.
 pub struct Tally {
     shared: Arc<Shared>,
@@ -21,6 +24,7 @@ pub struct Tally {
     /// What the validator was last told.
     told_blocks: Option<u64>,
     told_turn: u64,
+    told_headroom: f64,
     /// The block up to which the start had to replay chunks, if it could not.
     unreplayed: Option<Height>,
     /// Whether repair or the scrub hangs.
@@ -33,7 +37,8 @@ impl Tally {
         pulses: Arc<Pulses>,
         unreplayed: Option<Height>,
     ) -> Self {
-        Self { shared, pulses, told_blocks: None, told_turn: 0, unreplayed, is_hung: false }
+        let (told_blocks, told_turn, told_headroom) = (None, 0, 1.0);
+        Self { shared, pulses, told_blocks, told_turn, told_headroom, unreplayed, is_hung: false }
     }
 
     /// History is not whole while repair or the scrub hangs, as on a read that never ends. Call it every few seconds.
@@ -69,7 +74,21 @@ impl Tally {
         if self.unreplayed.take_if(|_| is_freed).is_some() || has_fetched {
             news.push(Input::Restartable);
         }
+        let headroom = self.headroom();
+        if std::mem::replace(&mut self.told_headroom, headroom).min(headroom) < 1.0 {
+            news.push(Input::Headroom(headroom));
+        }
         news
+    }
+
+    /// C13: all, until the write log has taken half of the room that it could, and none when it has all.
+    fn headroom(&self) -> f64 {
+        let store = &self.shared.store;
+        let log_bytes = store.segments().len().max(1) as u64 * store.options().segment_bytes;
+        let free_bytes = store.available_bytes().unwrap_or(u64::MAX);
+        let room_bytes = (free_bytes.saturating_sub(store.reserved_bytes()))
+            .min(LONGEST_LOG_BYTES.saturating_sub(log_bytes));
+        (room_bytes as f64 / log_bytes as f64).min(1.0).powi(2)
     }
 
     /// A replay needs no more. It makes the state again that the archive or a join may lack.

@@ -15,9 +15,9 @@ use tidewater_protocol::{
 };
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 use tidewater_validator::{
-    CatchUpMessage, ClockMessage, ClockReport, Description, HandoverMessage, HistoryMessage,
-    HistoryReply, HistoryRequest, LossMessage, Manifest, Message, Notice, ReadIndexMessage,
-    Release, ResultsMessage, SealMessage, UplinkMessage,
+    CatchUpMessage, ClockMessage, ClockReport, Description, Ending, HandoverMessage,
+    HistoryMessage, HistoryReply, HistoryRequest, LossMessage, Manifest, Message, Notice, Progress,
+    ReadIndexMessage, Release, ResultsMessage, SealMessage, UplinkMessage,
 };
 
 struct Story {
@@ -195,6 +195,12 @@ impl Story {
             ResultsMessage::Shares(vec![self.signed(vote(Basis::CommitVoted))]).into(),
             ResultsMessage::Request(vec![height]).into(),
             ResultsMessage::Certificates(vec![certified]).into(),
+            ResultsMessage::Progress(Progress {
+                height,
+                log_end: Position(2),
+                ending: Ending::Near,
+            })
+            .into(),
             HandoverMessage::Share(self.signed(handover).share.signature).into(),
             HandoverMessage::Declaration(declaration).into(),
             ReadIndexMessage::Request(START_UPTIME).into(),

@@ -9,8 +9,8 @@ use tidewater_protocol::{
 };
 
 use crate::{
-    Assignment, Carryover, Evidence, Job, Message, Read, Readiness, Room, Unsigned, VotingRecord,
-    Write,
+    Assignment, Carryover, Cover, Evidence, Job, Message, Read, Readiness, Room, Unsigned,
+    VotingRecord, Write,
 };
 
 /// One thing to do. Only a `Send` may be dropped; the validator itself bounds
@@ -82,9 +82,8 @@ pub enum Event {
     Readiness(Readiness),
     /// All that had been acked anywhere by this time, on its own clock, is executed here (C9).
     Current(Uptime),
-    /// All that had been acked by this time lies before this final block. Others have executed it,
-    /// and this validator has not (C9).
-    Covered(Uptime, Arc<Block>),
+    /// Others have executed all that had been acked by some time, and this validator has not (C9).
+    Covered(Box<Cover>),
     /// A peer's turn at maintenance waits for a review of history (W15). The numbers rise.
     ReviewWanted(u64),
     /// A peer sends too much, and its batch lane is not to be read for this long.

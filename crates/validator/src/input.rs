@@ -80,6 +80,9 @@ pub enum Input {
     Reviewed(u64),
     /// Another start would get further than execution has: a checkpoint or chunks have been fetched.
     Restartable,
+    /// The share of its window that the disk's free space allows, if the write log cannot be trimmed
+    /// (C13). It is said again and again while it is below one.
+    Headroom(f64),
     /// The time given by [`Machine::next_wake`](crate::Machine::next_wake) has come.
     Tick,
 }

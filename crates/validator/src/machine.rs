@@ -36,6 +36,9 @@ pub struct Config {
     /// How far ahead a checkpoint must be, in block time, for a validator that is
     /// behind to join from it and not execute its way there.
     pub join_lead: Duration,
+    /// How much [weight](tidewater_protocol::Block::weight) of blocks may wait for the executor in
+    /// memory. Later ones wait on the disk (C2). The default is over 15 s of 100 busy validators' blocks.
+    pub unexecuted_weight: usize,
 }
 
 impl Default for Config {
@@ -44,6 +47,7 @@ impl Default for Config {
             dissemination: dissemination::Config::default(),
             ordering: ordering::Config::default(),
             join_lead: Duration::from_secs(60),
+            unexecuted_weight: 64_000,
         }
     }
 }

@@ -191,6 +191,7 @@ impl Message {
             Self::Results(ResultsMessage::Shares(_)) => "result-shares",
             Self::Results(ResultsMessage::Request(_)) => "results-request",
             Self::Results(ResultsMessage::Certificates(_)) => "results",
+            Self::Results(ResultsMessage::Progress(_)) => "progress",
             Self::Seal(SealMessage::Share(_)) => "seal-share",
             Self::Seal(SealMessage::Request(_)) => "seal-request",
             Self::Seal(SealMessage::Sealed(_)) => "seal",

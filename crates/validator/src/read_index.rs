@@ -8,15 +8,16 @@
 //! That member may since have woken from an image of its memory, or a copy of it may have voted.
 //! So it reads its mark after the question has come, and answers only if it has not forgotten.
 //!
-//! A validator whose executor lags has no present state to give, but it still learns the height.
-//! A client needs that from a quorum, and the state only from f+1.
+//! A validator whose executor lags has no present state to give, but it still learns the height and
+//! the log's end. A client needs those from a quorum, and the state only from f+1.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Block, Committee, Height, Recipients, Uptime, ValidatorIndex};
+use tidewater_protocol::{
+    BlockHeader, Committee, Height, Position, Recipients, Uptime, ValidatorIndex,
+};
 
 use crate::{Action, Event, Unsigned};
 
@@ -26,6 +27,8 @@ use crate::{Action, Event, Unsigned};
 const GAP_PER_MEMBER: Duration = Duration::from_millis(1);
 /// How long before those that have not answered are asked again.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// The most polls that wait for our execution. A reader gives up after a few.
+const MAX_UNEXECUTED: usize = 64;
 
 /// A question about the present, and its answer. The time is the asker's, and names its poll.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,6 +37,17 @@ pub enum ReadIndexMessage {
     Request(Uptime),
     /// I know of no certified block above this height.
     Reply(Uptime, Height),
+}
+
+/// What a validator knows of the present without having executed it.
+#[derive(Clone, Copy, Debug)]
+pub struct Cover {
+    /// It holds for all that had been acked anywhere by this time, on the validator's own clock.
+    pub as_of: Uptime,
+    /// None of that lies beyond this final block.
+    pub block: BlockHeader,
+    /// None of that lies at this position or beyond.
+    pub log_end: Position,
 }
 
 struct Poll {
@@ -105,17 +119,24 @@ impl ReadIndex {
         }
     }
 
-    /// Whether a quorum has answered the open poll.
-    pub fn has_quorum(&self) -> bool {
-        self.poll.as_ref().is_some_and(|poll| poll.needed.is_some())
+    /// The height that the open poll waits for, once a quorum has answered it.
+    pub fn awaited_height(&self) -> Option<Height> {
+        self.poll.as_ref()?.needed
     }
 
-    /// An honest member has executed this final block, so no earlier one has ended the epoch.
-    pub fn on_executed_elsewhere(&mut self, block: &Arc<Block>, actions: &mut Vec<Action>) {
-        if let Some((needed, began_at)) = self.end_poll(|needed| needed < block.height()) {
-            self.unexecuted.truncate(self.unexecuted.partition_point(|it| it.0 < needed));
-            self.unexecuted.push_back((needed, began_at));
-            actions.push(Action::Report(Event::Covered(began_at, block.clone())));
+    /// An honest member has executed this final block, and the epoch has gone on after it.
+    pub fn on_executed_elsewhere(
+        &mut self,
+        block: BlockHeader,
+        log_end: Position,
+        actions: &mut Vec<Action>,
+    ) {
+        if let Some((needed, as_of)) = self.end_poll(|needed| needed <= block.height) {
+            // A later poll serves the readers of an earlier one, once it is executed.
+            let kept = self.unexecuted.partition_point(|it| it.0 < needed);
+            self.unexecuted.truncate(kept.min(MAX_UNEXECUTED - 1));
+            self.unexecuted.push_back((needed, as_of));
+            actions.push(Action::Report(Event::Covered(Cover { as_of, block, log_end }.into())));
         }
     }
 
@@ -230,19 +251,19 @@ mod tests {
         assert_eq!(index.next_wake(), Uptime::NEVER);
     }
 
-    /// The block that a quorum has named may be the epoch's last, and the next epoch may have acked more.
     #[test]
-    fn c9_a_block_that_others_have_executed_covers_a_poll_only_beyond_its_height() {
+    fn c9_a_block_that_others_have_executed_covers_a_poll_only_from_its_height_on() {
         let (network, mut index, mut actions) = (TestNetwork::new(4), polling(), Vec::new());
         (1..3).for_each(|it| index.on_reply(ValidatorIndex(it), START_UPTIME, Height(7)));
         let mut parent = network.committee.root();
         while actions.is_empty() {
             let block = network.block(parent, tidewater_testkit::START, &[]);
             parent = block.reference();
-            index.on_executed_elsewhere(&block, &mut actions);
+            index.on_executed_elsewhere(*block.header(), Position(0), &mut actions);
         }
-        assert_eq!(parent.height, Height(8));
-        assert!(matches!(actions[..], [Action::Report(Event::Covered(START_UPTIME, _))]));
+        assert_eq!(parent.height, Height(7));
+        let [Action::Report(Event::Covered(cover))] = &actions[..] else { panic!("{actions:?}") };
+        assert_eq!(cover.as_of, START_UPTIME);
         assert_eq!(index.next_wake(), Uptime::NEVER, "the next poll need not wait for execution");
         let current = [6, 7, 8].map(|executed| confirmed(&mut index, START_UPTIME, executed));
         assert_eq!(current, [None, Some(START_UPTIME), None]);

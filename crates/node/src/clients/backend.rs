@@ -24,7 +24,7 @@ use tidewater_replica::{
 };
 
 use crate::clients::history;
-use crate::clients::present::{self, asks_only_for_the_height, covering_block, nobodys_balance};
+use crate::clients::present::{self, asks_only_for_the_height, cover, nobodys_balance};
 use crate::identity::Seat;
 use crate::parts::Parts;
 
@@ -148,7 +148,7 @@ impl Backend for NodeBackend {
         mut query: BalanceQuery,
     ) -> Result<BalanceAnswer, Unavailable> {
         let covering = match query.height {
-            None if asks_only_for_the_height(&query) => covering_block(&self.0).await?,
+            None if asks_only_for_the_height(&query) => cover(&self.0).await?.map(|it| it.block),
             None => self.confirm_current(self.now()).await.map(|()| None)?,
             Some(_) => None,
         };
@@ -217,7 +217,11 @@ impl Backend for NodeBackend {
         if !page.is_empty() {
             return Ok(page);
         }
-        self.confirm_current(self.now()).await?;
+        match cover(&self.0).await? {
+            Some(cover) if cover.log_end <= query.from => return Ok(page),
+            Some(_) => self.confirm_current(self.now()).await?,
+            None => {}
+        }
         once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)
     }
 

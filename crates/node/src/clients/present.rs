@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_api::{BalanceQuery, Unavailable};
 use tidewater_protocol::{Balance, BlockHeader, Currency, Uptime, WalletId};
-use tidewater_validator::Input;
+use tidewater_validator::{Cover, Input};
 
 use crate::parts::Parts;
 
@@ -29,9 +29,9 @@ pub(super) fn asks_only_for_the_height(query: &BalanceQuery) -> bool {
     *query == BalanceQuery { challenge, signed: challenge.is_some(), ..plain }
 }
 
-/// A block at or above all that has been acked, or `None` if the last executed one is such a block.
+/// How far the others have executed all that has been acked, or `None` if that is executed here.
 /// With f members down, every quorum has those whose executors lag (D22).
-pub(super) async fn covering_block(parts: &Parts) -> Result<Option<BlockHeader>, Unavailable> {
+pub(super) async fn cover(parts: &Parts) -> Result<Option<Cover>, Unavailable> {
     if !(parts.queries.hears_commits() && parts.queries.progress.borrow().is_member) {
         return Err(Unavailable::Behind);
     }
@@ -41,7 +41,7 @@ pub(super) async fn covering_block(parts: &Parts) -> Result<Option<BlockHeader>,
         tokio::select! {
             biased;
             () = current(parts, now) => None,
-            Ok(it) = covered.wait_for(|it| it.is_some_and(|it| it.0 >= now)) => it.map(|it| it.1),
+            Ok(it) = covered.wait_for(|it| it.is_some_and(|it| it.as_of >= now)) => *it,
         }
     })
     .await

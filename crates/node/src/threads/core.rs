@@ -365,9 +365,7 @@ impl<'a> Core<'a> {
                 self.parts.current_as_of.send_replace(as_of);
                 self.parts.admission.on_current(as_of, self.seat.committee.epoch());
             }
-            Event::Covered(as_of, block) => {
-                self.parts.covered_as_of.send_replace(Some((as_of, *block.header())));
-            }
+            Event::Covered(cover) => _ = self.parts.covered_as_of.send_replace(Some(*cover)),
             Event::ReviewWanted(ticket) => self.parts.queries.reader.want_review(ticket),
             Event::Evidence(evidence) => self.parts.evidence.add(*evidence),
             Event::Flood(peer, time) => {

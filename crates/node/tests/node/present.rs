@@ -142,9 +142,7 @@ fn c9_balances_are_confirmed_with_f_down_while_a_member_does_not_execute() {
     });
     testnet.with_client(async |it| it.governance().await).unwrap();
     let end = testnet.with_client(async |it| it.log(Position(1 << 40), 1).await);
-    tidewater_testkit::expect_failure("brink-4", "needs the member", || {
-        assert!(end.is_ok(), "the end of the log needs the member that lags");
-    });
+    assert!(end.is_ok(), "the end of the log needs the member that lags");
     let own = format!("/v1/wallets/{}/USD/balance", payer().id());
     assert_eq!(get(testnet.configs[3].api.listen, &own).0, 503, "it has no present state to give");
 }

@@ -19,7 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{Block, Commit, Committee, Height, ValidatorIndex, Verified, codec};
 
 pub(crate) use ancestors::AncestorFetcher;
-pub(crate) use own_log::OwnLogReader;
+pub(crate) use own_log::{OwnLogReader, Purpose};
 pub(crate) use requester::Requester;
 pub(crate) use server::Server;
 

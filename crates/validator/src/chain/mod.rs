@@ -3,6 +3,9 @@
 //! Blocks execute in order, and only once every batch that they name is held
 //! (C1, P4). Commits reach the disk in order: a group is written only after the one
 //! before it is synced, and is written again if the disk was full.
+//!
+//! Memory holds only the oldest unexecuted blocks. Later ones are *set aside*: they wait on the disk,
+//! and are read back as execution nears them. So no lag of execution holds ordering back (C2).
 
 mod early;
 mod tentative;
@@ -12,7 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    BatchDigest, Block, BlockDigest, Commit, CommitCertificate, Height, Timestamp, Uptime, Verified,
+    BatchDigest, Block, BlockDigest, BlockHeader, Commit, CommitCertificate, Height, Timestamp,
+    Uptime, Verified,
 };
 
 pub(crate) use self::early::EarlyCommits;
@@ -22,9 +26,11 @@ use crate::{Action, Assignment, Restored, Write, Written};
 /// The most blocks that are given to the executor at once. That keeps it busy while its answers
 /// travel back.
 const MAX_EXECUTING: usize = 8;
-/// The most [weight](Block::weight) that waits in memory: about 64 MB, or over a minute of 100 busy
-/// validators' blocks. Beyond it ordering is held back (C2).
+/// The most [weight](Block::weight) that waits in memory, for the disk or the executor: about 64 MB.
+/// Beyond it ordering is held back (C2).
 const MAX_BACKLOG: usize = 250_000;
+/// How many of the newest blocks' headers are kept. A poll names one of the last few (C9).
+const RECENT_HEADERS: usize = 256;
 /// How long to wait before a failed write or execution is tried again.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -81,7 +87,13 @@ pub(crate) struct Chain {
     executed: Tip,
     /// The last executed block, unless the start was not given it.
     executed_block: Option<Arc<Block>>,
+    /// The blocks that follow the executed one, up to the first that is set aside.
     unexecuted: VecDeque<Unexecuted>,
+    /// Their weight, and that from which on later blocks are set aside.
+    unexecuted_weight: usize,
+    most_unexecuted_weight: usize,
+    /// Up to the newest block.
+    recent: VecDeque<BlockHeader>,
     /// How many at the front of `unexecuted` the executor has been given.
     executing: usize,
     tentative: TentativeBlocks,
@@ -115,6 +127,9 @@ impl Chain {
             executed,
             executed_block: restored.blocks().find(|it| it.height() == executed.height).cloned(),
             unexecuted: VecDeque::new(),
+            unexecuted_weight: 0,
+            most_unexecuted_weight: usize::MAX,
+            recent: VecDeque::new(),
             executing: 0,
             tentative: TentativeBlocks::default(),
             unwritten: VecDeque::new(),
@@ -127,10 +142,42 @@ impl Chain {
             backlog: 0,
         };
         for block in restored.blocks().filter(|block| block.height() > executed.height) {
-            chain.push(block.clone());
+            chain.push(block);
         }
         chain.synced = chain.committed.height;
         chain
+    }
+
+    /// From now on, blocks are set aside while so much weight waits for the executor in memory.
+    pub fn set_aside_beyond(&mut self, weight: usize) {
+        self.most_unexecuted_weight = weight;
+    }
+
+    /// The newest block before the first that is set aside.
+    fn last_in_memory(&self) -> Height {
+        self.executed.height + self.unexecuted.len() as u64
+    }
+
+    /// The first block that is set aside, if it is on the disk and there is room for it.
+    pub fn next_to_read_back(&self) -> Option<Height> {
+        let has_room = self.unexecuted_weight < self.most_unexecuted_weight;
+        Some(self.last_in_memory().next()).filter(|&next| has_room && next <= self.synced)
+    }
+
+    /// Takes a block that has been read back, if it is the first that is set aside.
+    pub fn take_up(&mut self, block: &Arc<Block>) -> bool {
+        let is_next =
+            block.height() == self.last_in_memory().next() && block.height() <= self.synced;
+        if is_next {
+            self.keep(Unexecuted::new(block.clone()));
+        }
+        is_next
+    }
+
+    fn keep(&mut self, next: Unexecuted) {
+        self.unexecuted_weight += next.block.weight();
+        self.backlog += next.block.weight();
+        self.unexecuted.push_back(next);
     }
 
     pub fn committed(&self) -> Tip {
@@ -143,8 +190,8 @@ impl Chain {
 
     /// How far the oldest unexecuted block is behind the newest, by their dates.
     pub fn execution_lag(&self) -> Duration {
-        let oldest = self.unexecuted.front();
-        oldest.map_or(Duration::ZERO, |it| self.committed.timestamp.since(it.block.timestamp()))
+        let oldest = self.unexecuted.front().map(|it| it.block.timestamp());
+        self.committed.timestamp.since(oldest.unwrap_or(self.executed.timestamp))
     }
 
     /// Whether the executor waits for a batch.
@@ -181,12 +228,13 @@ impl Chain {
         self.unexecuted.iter().map(|waiting| &waiting.block)
     }
 
-    pub fn unexecuted_at(&self, height: Height) -> Option<&Arc<Block>> {
-        let place = height.0.checked_sub(self.executed.height.next().0)?;
-        self.unexecuted.get(usize::try_from(place).ok()?).map(|waiting| &waiting.block)
+    /// The header of a block that has lately been committed.
+    pub fn recent_header(&self, height: Height) -> Option<BlockHeader> {
+        let place = height.0.checked_sub(self.recent.front()?.height.0)?;
+        self.recent.get(usize::try_from(place).ok()?).copied()
     }
 
-    /// The block with this name, if it is the last executed one or a later one.
+    /// The block with this name, if it is the last executed one or a later one in memory.
     pub fn find(&self, digest: BlockDigest) -> Option<&Arc<Block>> {
         self.executed_block.iter().chain(self.unexecuted()).find(|it| it.digest() == digest)
     }
@@ -195,29 +243,39 @@ impl Chain {
         self.backlog < MAX_BACKLOG
     }
 
-    /// Takes the blocks that follow the newest committed one.
-    pub fn extend(&mut self, commit: Verified<Commit>) {
-        self.append(&commit.blocks.clone(), Write::Commit(commit));
+    /// Takes the blocks that follow the newest committed one, and returns those that it sets aside.
+    pub fn extend(&mut self, commit: Verified<Commit>) -> Vec<Arc<Block>> {
+        self.append(&commit.blocks.clone(), Write::Commit(commit))
     }
 
     /// The same, for blocks of ended epochs.
-    pub fn extend_ended(&mut self, blocks: &[Arc<Block>]) {
-        self.append(blocks, Write::Blocks(blocks.to_vec()));
+    pub fn extend_ended(&mut self, blocks: &[Arc<Block>]) -> Vec<Arc<Block>> {
+        self.append(blocks, Write::Blocks(blocks.to_vec()))
     }
 
-    fn append(&mut self, blocks: &[Arc<Block>], write: Write) {
-        blocks.iter().for_each(|block| self.push(block.clone()));
+    fn append(&mut self, blocks: &[Arc<Block>], write: Write) -> Vec<Arc<Block>> {
+        let set_aside = blocks.iter().filter(|block| !self.push(block)).cloned().collect();
         let (height, weight) = (self.committed.height, total_weight(blocks));
         self.backlog += weight;
         self.unwritten.push_back(Unwritten { write, height, weight });
+        set_aside
     }
 
-    fn push(&mut self, block: Arc<Block>) {
+    /// Says whether the block stays in memory.
+    fn push(&mut self, block: &Arc<Block>) -> bool {
         assert_eq!(block.height(), self.committed.height.next(), "commits must be consecutive");
-        self.committed = Tip::of(&block);
-        self.backlog += block.weight();
-        let is_tentative = self.tentative.on_committed(&block);
-        self.unexecuted.push_back(Unexecuted { is_tentative, ..Unexecuted::new(block) });
+        let stays = self.last_in_memory() == self.committed.height
+            && self.unexecuted_weight < self.most_unexecuted_weight;
+        self.committed = Tip::of(block);
+        if self.recent.len() == RECENT_HEADERS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(*block.header());
+        let is_tentative = self.tentative.on_committed(block);
+        if stays {
+            self.keep(Unexecuted { is_tentative, ..Unexecuted::new(block.clone()) });
+        }
+        stays
     }
 
     pub fn on_voted(&mut self, block: Arc<Block>) {
@@ -232,7 +290,7 @@ impl Chain {
     /// Holds back every commit from the first that lacks a batch, and returns the height before it.
     pub fn hold_incomplete(&mut self, holds: impl Fn(&BatchDigest) -> bool) -> Height {
         let count = self.unexecuted.iter_mut().position(|it| !it.is_complete(&holds));
-        let complete = count.map_or(self.committed.height, |it| self.executed.height + it as u64);
+        let complete = count.map_or(self.last_in_memory(), |it| self.executed.height + it as u64);
         let ends = self.unwritten.iter().map(|it| it.height).take_while(|&it| it <= complete);
         let last = ends.last().unwrap_or(self.synced);
         self.held_after = Some(last);
@@ -311,7 +369,7 @@ impl Chain {
             actions.push(Action::Execute(assign(next.block.clone())));
             self.executing += 1;
         }
-        if self.executing == self.unexecuted.len() {
+        if self.executed.height + self.executing as u64 == self.committed.height {
             self.tentative.advance((self.committed.height, until), holds, actions);
         }
     }
@@ -350,6 +408,7 @@ impl Chain {
         self.executing = self.executing.saturating_sub(1);
         self.executed = Tip::of(&block);
         self.executed_block = Some(block.clone());
+        self.unexecuted_weight -= block.weight();
         self.backlog -= block.weight();
         block
     }

@@ -204,3 +204,24 @@ fn h5_blocks_of_an_ended_epoch_are_written_and_executed_like_others() {
         ["write 2 ended", "execute 1", "execute 2"]
     );
 }
+
+#[test]
+fn c2_blocks_beyond_the_memory_are_read_back_in_order_once_they_are_synced() {
+    let network = TestNetwork::new(4);
+    let (blocks, batches) = branch(&network, 4, 0);
+    let mut chain = Chain::new(&Restored::default());
+    chain.set_aside_beyond(1);
+    assert_eq!(chain.extend(network.commit(&blocks[..2])), blocks[1..2]);
+    assert_eq!(advance(&mut chain, START_UPTIME, &batches), ["write 2", "execute 1"]);
+    chain.on_executed(Height(1));
+    assert_eq!(chain.extend(network.commit(&blocks[2..3])), blocks[2..3], "it follows a gap");
+    assert!(chain.next_to_read_back().is_none() && !chain.take_up(&blocks[1]));
+    chain.on_voted(blocks[3].clone());
+    chain.on_written(START_UPTIME, &written(true, &[2]));
+    assert_eq!(advance(&mut chain, START_UPTIME, &batches), ["write 3"]);
+    chain.on_written(START_UPTIME, &written(true, &[3]));
+    assert_eq!((chain.backlog, chain.next_to_read_back()), (0, Some(Height(2))));
+    let taken = [2, 1, 1, 2, 3].map(|index| chain.take_up(&blocks[index]));
+    assert_eq!(taken, [false, true, false, true, false]);
+    assert_eq!(advance(&mut chain, START_UPTIME, &batches), ["execute 2", "execute 3", "try 4"]);
+}

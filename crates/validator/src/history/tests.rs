@@ -236,6 +236,40 @@ fn e14_a_validator_that_stands_still_below_a_checkpoint_joins_whatever_its_lead(
 }
 
 #[test]
+fn e14_a_member_that_becomes_needed_gives_up_its_join_and_restarts_only_once_it_can_be_spared() {
+    let network = TestNetwork::new(4);
+    let mut script = Script::new(&network, [(); 3].map(|()| honest(&network))).run_for(3);
+    script.joiner.is_needed = true;
+    for step in 1..=30 {
+        script.observe(Tip { height: Height(0), timestamp: Timestamp(step) }, false);
+        script = script.run_for(10);
+        assert!(script.joiner.defers_restart() && !script.joiner.needs_the_link(script.now));
+    }
+    assert_eq!(std::mem::take(&mut script.written), [Some(description(&network).into()), None]);
+    script.joiner.is_needed = false;
+    assert!(!script.joiner.defers_restart());
+    script.run_for(3).assert_joined(&network);
+}
+
+#[test]
+fn e14_a_needed_member_joins_only_if_its_execution_stands_still_for_long_and_not_by_choice() {
+    let network = TestNetwork::new(4);
+    let mut script = Script::new(&network, [(); 3].map(|()| honest(&network)));
+    script.joiner.is_needed = true;
+    for _ in 0..20 {
+        script.joiner.on_giving_way();
+        script = script.run_for(15);
+    }
+    assert_eq!(script.written, []);
+    script = script.run_for(15);
+    script.joiner.on_giving_way();
+    script.observe(Tip::default(), false);
+    script = script.run_for(5);
+    script.assert_joined(&network);
+    assert!(!script.joiner.defers_restart());
+}
+
+#[test]
 fn e14_a_join_has_the_link_to_itself_only_while_state_keeps_coming() {
     let network = TestNetwork::new(4);
     let mut script = Script::new(&network, [(); 3].map(|()| honest(&network)));

@@ -1,90 +1,176 @@
-//! How far the others have executed, while our own executor lags (C9).
+//! How far the others have executed, while our own executor lags (C9, C13).
 //!
-//! Only execution shows which block ends an epoch, and the old committee goes on ordering beyond it.
-//! But nobody signs results beyond it (H1). So a final block whose results f+1 members have signed
-//! shows that no earlier block ended the epoch.
+//! Only execution shows where the log ends, which block ends an epoch, and whether a handover is near.
+//! So a member that lags asks its peers, and believes what f+1 of them say. What they say of a block
+//! stays true, so an answer needs no date.
 
-use std::sync::Arc;
+use std::time::Duration;
 
-use tidewater_protocol::{Block, BlockDigest, BlockResults, Committee, Height, ValidatorIndex};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_protocol::{
+    Committee, Height, Position, Recipients, SignerSet, Uptime, ValidatorIndex,
+};
 
-use crate::chain::Chain;
+use super::ResultsMessage;
+use crate::{Action, Executed};
+
+/// A member asks once it lags by this much, and then this often.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// How often it asks while a reader waits. Peers execute a certified block within a few of these.
+const READERS_INTERVAL: Duration = Duration::from_millis(100);
+/// For this long a question shows that its asker lags, and an answer that a change is pending.
+const BELIEVED_FOR: Duration = Duration::from_secs(3);
+
+/// How far a validator has executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// A final block that it has executed, and that has not ended an epoch.
+    pub height: Height,
+    /// Where the log ends after that block.
+    pub log_end: Position,
+    /// What it has seen of the epoch's end, also beyond that block.
+    pub ending: Ending,
+}
+
+/// How near an epoch is to its handover, for which a quorum must have executed all of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Ending {
+    /// No change is pending.
+    Far,
+    /// One is, and may take effect at any block.
+    Near,
+    /// The last block is executed, and nothing more is paid until the handover.
+    Reached,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Member {
-    /// The newest final block whose results it has signed.
-    signed: Height,
-    /// A later one. It may yet be abandoned, with an ancestor that did not end the epoch.
-    awaited: Option<(Height, BlockDigest)>,
-}
-
-impl Member {
-    fn review(&mut self, chain: &Chain) {
-        if let Some((height, digest)) = self.awaited.take_if(|it| it.0 <= chain.committed().height)
-            && chain.unexecuted_at(height).is_some_and(|it| it.digest() == digest)
-        {
-            self.signed = height;
-        }
-    }
+    progress: Option<Progress>,
+    answered_at: Uptime,
+    lags_until: Uptime,
 }
 
 pub(crate) struct Frontier {
+    own: Option<Progress>,
     members: Vec<Member>,
     one_honest: usize,
+    asked_at: Uptime,
+    next_question: Uptime,
 }
 
 impl Frontier {
     pub fn new(committee: &Committee) -> Self {
-        let members = vec![Member::default(); committee.size()];
-        Self { members, one_honest: committee.one_honest() }
-    }
-
-    pub fn on_share(&mut self, member: ValidatorIndex, results: &BlockResults, chain: &Chain) {
-        let member = &mut self.members[member.as_usize()];
-        member.review(chain);
-        if member.signed < results.height {
-            member.awaited.get_or_insert((results.height, results.block));
+        Self {
+            own: None,
+            members: vec![Member::default(); committee.size()],
+            one_honest: committee.one_honest(),
+            asked_at: Uptime(0),
+            next_question: Uptime::NEVER,
         }
     }
 
-    /// The newest final block that an honest member has executed, unless we have too.
-    pub fn block<'a>(&mut self, chain: &'a Chain) -> Option<&'a Arc<Block>> {
-        self.members.iter_mut().for_each(|it| it.review(chain));
-        let mut heights = Vec::from_iter(self.members.iter().map(|it| it.signed));
-        chain.unexecuted_at(*heights.select_nth_unstable(self.members.len() - self.one_honest).1)
+    pub fn on_executed(&mut self, executed: &Executed) {
+        if executed.handover.is_some() {
+            return self.own.iter_mut().for_each(|own| own.ending = Ending::Reached);
+        }
+        let (height, log_end) = (executed.results.height, executed.results.next_position());
+        let ending = if executed.awaits_declarations { Ending::Near } else { Ending::Far };
+        self.own = Some(Progress { height, log_end, ending });
+    }
+
+    /// Answers from memory, so that a question costs neither a read nor a signature.
+    pub fn on_question(&mut self, now: Uptime, peer: ValidatorIndex, actions: &mut Vec<Action>) {
+        if let Some(member) = self.members.get_mut(peer.as_usize()) {
+            member.lags_until = now + BELIEVED_FOR;
+        }
+        actions.extend(self.own.map(|own| Action::send_to(peer, ResultsMessage::Progress(own))));
+    }
+
+    pub fn on_answer(&mut self, now: Uptime, member: ValidatorIndex, progress: Progress) {
+        let member = &mut self.members[member.as_usize()];
+        (member.progress, member.answered_at) = (Some(progress), now);
+    }
+
+    /// Whether an executor that is so far behind its chain goes by the others.
+    pub fn is_long(lag: Duration) -> bool {
+        lag > INTERVAL
+    }
+
+    /// Asks the others, if we lag and it is time.
+    pub fn ask(&mut self, now: Uptime, lag: Duration, is_read: bool, actions: &mut Vec<Action>) {
+        if !Self::is_long(lag) {
+            return self.next_question = Uptime::NEVER;
+        }
+        let interval = if is_read { READERS_INTERVAL } else { INTERVAL };
+        if self.asked_at + interval <= now {
+            self.asked_at = now;
+            actions.push(Action::send(Recipients::All, ResultsMessage::Request(Vec::new())));
+        }
+        self.next_question = self.asked_at + interval;
+    }
+
+    /// If an honest member has executed the block at `height` and its epoch has gone on, a position
+    /// that the log had not passed by that block.
+    pub fn log_end_at(&self, height: Height) -> Option<Position> {
+        let beyond =
+            self.members.iter().filter_map(|it| it.progress.filter(|it| it.height >= height));
+        let mut ends = Vec::from_iter(beyond.map(|it| it.log_end));
+        (ends.len() >= self.one_honest).then(|| *ends.select_nth_unstable(self.one_honest - 1).1)
+    }
+
+    /// Whether we, or else an honest member that is ahead of us, have seen the end come this near.
+    pub fn has_seen(&self, now: Uptime, ending: Ending) -> bool {
+        let says_so = |member: &&Member| {
+            member.progress.is_some_and(|it| it.ending >= ending)
+                && now < member.answered_at + BELIEVED_FOR
+        };
+        let is_asking = self.next_question != Uptime::NEVER;
+        self.own.is_some_and(|own| own.ending >= ending)
+            || (is_asking && self.members.iter().filter(says_so).count() >= self.one_honest)
+    }
+
+    /// The peers that have lately asked.
+    pub fn laggards(&self, now: Uptime) -> SignerSet {
+        let members = (0..).map(ValidatorIndex).zip(&self.members);
+        members.filter(|(_, it)| now < it.lags_until).map(|(member, _)| member).collect()
+    }
+
+    pub fn next_wake(&self) -> Uptime {
+        self.next_question
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::{Digest, Position};
-    use tidewater_testkit::{START, TestNetwork};
+    use tidewater_testkit::{START_UPTIME, TestNetwork};
 
     use super::*;
-    use crate::Restored;
 
-    fn results(height: u64, block: BlockDigest) -> BlockResults {
-        let (height, first_position, root) = (Height(height), Position(0), Digest([0; 32]));
-        let (timestamp, date, entry_count) = (START, None, 1);
-        BlockResults { height, block, timestamp, date, first_position, entry_count, root }
+    /// What a laggard among four has heard from these members: a height and the log's end.
+    fn told(answers: &[(u16, u64, u64)], ending: Ending) -> Frontier {
+        let mut frontier = Frontier::new(&TestNetwork::new(4).committee);
+        frontier.ask(START_UPTIME, Duration::from_secs(60), false, &mut Vec::new());
+        for &(member, height, end) in answers {
+            let progress = Progress { height: Height(height), log_end: Position(end), ending };
+            frontier.on_answer(START_UPTIME, ValidatorIndex(member), progress);
+        }
+        frontier
     }
 
     #[test]
-    fn c9_a_block_counts_once_it_is_final_and_more_than_f_have_signed_its_results() {
-        let network = TestNetwork::new(4);
-        let first = network.block(network.committee.root(), START, &[]);
-        let second = network.block(first.reference(), START.next(), &[]);
-        let abandoned = network.block(first.reference(), START.next().next(), &[]);
-        let mut chain = Chain::new(&Restored::default());
-        let mut frontier = Frontier::new(&network.committee);
-        for (member, block) in [(1, &second), (2, &abandoned), (3, &first)] {
-            let results = results(block.height().0, block.digest());
-            frontier.on_share(ValidatorIndex(member), &results, &chain);
-        }
-        assert!(frontier.block(&chain).is_none());
-        chain.extend(network.commit(&[first, second.clone()]));
-        assert_eq!(frontier.block(&chain).map(|it| it.height()), Some(Height(1)));
-        frontier.on_share(ValidatorIndex(2), &results(2, second.digest()), &chain);
-        assert_eq!(frontier.block(&chain).map(|it| it.height()), Some(Height(2)));
+    fn c9_a_liar_can_neither_cover_a_height_nor_shorten_the_log() {
+        let end = |answers| told(answers, Ending::Far).log_end_at(Height(7)).map(|it| it.0);
+        assert_eq!(end(&[(1, 99, 0), (1, 99, 0), (2, 6, 60), (3, 6, 60)]), None);
+        assert_eq!(end(&[(1, 99, 0), (2, 7, 70), (3, 6, 60)]), Some(70));
+        assert_eq!(end(&[(1, 99, u64::MAX), (2, 7, 70), (3, 8, 80)]), Some(80));
+    }
+
+    #[test]
+    fn c13_a_laggard_hears_of_a_change_from_more_than_f_and_only_for_a_while() {
+        assert!(!told(&[(1, 7, 70)], Ending::Near).has_seen(START_UPTIME, Ending::Near));
+        let frontier = told(&[(1, 7, 70), (2, 7, 70)], Ending::Near);
+        assert!(frontier.has_seen(START_UPTIME, Ending::Near));
+        assert!(!frontier.has_seen(START_UPTIME, Ending::Reached));
+        assert!(!frontier.has_seen(START_UPTIME + Duration::from_secs(60), Ending::Near));
     }
 }

@@ -25,6 +25,7 @@ use tidewater_protocol::{
 
 pub(crate) use collector::Collector;
 pub(crate) use frontier::Frontier;
+pub use frontier::{Ending, Progress};
 pub(crate) use server::{ResultsAnswer, Server};
 
 /// The most blocks that one message is about.
@@ -35,10 +36,13 @@ const MAX_HEIGHTS: usize = 256;
 pub enum ResultsMessage {
     /// This is what I got by executing these blocks.
     Shares(#[borsh(deserialize_with = "codec::read_list")] Vec<Signed<ResultsVote>>),
-    /// I lack the signatures for these blocks.
+    /// I lack the signatures for these blocks. With no block named: I lag, so how far have you come?
+    /// A validator that does not know [`Self::Progress`] never asks that, and does not answer it.
     Request(#[borsh(deserialize_with = "codec::read_list")] Vec<Height>),
     /// Here are some of those that you lack.
     Certificates(#[borsh(deserialize_with = "codec::read_list")] Vec<CertifiedResults>),
+    /// I have come this far.
+    Progress(Progress),
 }
 
 /// Checks signatures on results.

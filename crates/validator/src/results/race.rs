@@ -25,7 +25,7 @@ pub(crate) struct Race {
     own: Height,
     /// Blocks that we have not executed, and when most validators had said that they have.
     lost_at: BTreeMap<Height, Uptime>,
-    pub max_lead: Duration,
+    max_lead: Duration,
     one_honest: usize,
     /// When our executor last waited for a batch, if it has stopped waiting.
     waited_until: Uptime,

@@ -14,9 +14,11 @@ use super::{CheckedSeal, SealCheck, SealMessage};
 use crate::evidence::contradicts_seal;
 use crate::{Action, Event, Evidence, Job, Unsigned, Write};
 
-/// How many unsealed cuts are remembered, and how many shares of each member. A quorum seals as long
-/// as its members are no further apart.
+/// How many of the newest unsealed cuts are remembered, and how many shares of each member. As many
+/// older ones stay too, evenly spread, for a member that the quorum needs and that lags further.
 const WINDOW_CUTS: usize = 64;
+/// More unsealed cuts than members that keep up ever have.
+const OVERDUE_CUTS: usize = 3;
 /// How long to wait for shares before asking for them, and between two requests.
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -66,6 +68,11 @@ impl Collector {
     /// The checkpoint of a sealed cut that we have yet to make.
     pub fn checkpoint_ahead(&self) -> Option<Digest> {
         self.ahead.as_ref().map(|it| it.statement.seal.checkpoint)
+    }
+
+    /// Whether seals wait for some member's execution, so that the write log cannot be trimmed.
+    pub fn is_overdue(&self) -> bool {
+        self.unsealed.len() >= OVERDUE_CUTS
     }
 
     fn first_unsealed(&self) -> CutNumber {
@@ -245,9 +252,12 @@ impl Collector {
     }
 }
 
+/// Of the older cuts, those stay whose numbers are the roundest, so that all members keep the same.
 fn insert_in_window<T>(window: &mut BTreeMap<CutNumber, T>, cut: CutNumber, value: T) {
     window.insert(cut, value);
-    if window.len() > WINDOW_CUTS {
-        window.pop_first();
+    if window.len() > 2 * WINDOW_CUTS {
+        let older = window.keys().rev().skip(WINDOW_CUTS).copied();
+        let least_round = older.min_by_key(|cut| cut.0.trailing_zeros());
+        window.remove(&least_round.expect("the window is full"));
     }
 }

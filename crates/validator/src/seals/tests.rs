@@ -228,3 +228,16 @@ fn a_liars_bad_signatures_cost_one_check_and_stop_nobody() {
         assert_eq!((script.sealed()[0], script.stopped.len()), (Some(0), 0));
     }
 }
+
+#[test]
+fn z2_seals_go_on_while_a_needed_member_lags_by_a_thousand_cuts() {
+    let mut script = Script::new();
+    script.stopped = vec![3];
+    (0..1_000).for_each(|cut| script.cut(&[0, 1], seal(cut)));
+    for cut in 0..500 {
+        script.cut(&[0, 1], seal(cut + 1_000));
+        script.cut(&[2], seal(cut));
+        let sealed = script.sealed()[..3].iter().min().copied().flatten();
+        assert!(sealed.is_some_and(|it| cut < it + 32), "{sealed:?} at cut {cut}");
+    }
+}

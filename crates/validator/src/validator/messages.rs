@@ -26,6 +26,9 @@ impl Validator {
             Message::CatchUp(CatchUpMessage::AncestorsRequest(heights)) => {
                 self.chain_server.on_ancestors_request(peer, heights, actions);
             }
+            Message::Results(ResultsMessage::Request(heights)) if heights.is_empty() => {
+                self.frontier.on_question(now, peer, actions);
+            }
             Message::Results(ResultsMessage::Request(heights)) => {
                 self.results_server.on_request(peer, &heights, actions);
             }
@@ -50,6 +53,9 @@ impl Validator {
     }
 
     fn on_guests(&mut self, now: Uptime, guest: ValidatorIndex, message: Message) {
+        if matches!(message, Message::Handover(_)) && self.would_handover_wait() {
+            return;
+        }
         let out = &mut self.from_dissemination;
         match message {
             Message::ReadIndex(ReadIndexMessage::Request(poll)) => {
@@ -140,11 +146,10 @@ impl Validator {
                 self.on_ended_blocks(&blocks, actions);
             }
             Message::Results(ResultsMessage::Shares(shares)) => {
-                shares
-                    .last()
-                    .into_iter()
-                    .for_each(|it| self.frontier.on_share(peer, &it.statement, &self.chain));
                 self.results.on_shares(now, peer, shares, actions);
+            }
+            Message::Results(ResultsMessage::Progress(progress)) => {
+                self.frontier.on_answer(now, peer, progress);
             }
             Message::Results(ResultsMessage::Certificates(certificates)) => {
                 self.results.on_certificates(peer, certificates, actions);

@@ -26,7 +26,11 @@ impl Validator {
         restored: Restored,
         now: Now,
     ) -> Self {
-        let chain = Chain::new(&restored);
+        let mut chain = Chain::new(&restored);
+        // S11: after an accepted loss, a block is written only once its batches have been seen.
+        if !restored.has_accepted_loss && restored.voted_until.is_none() {
+            chain.set_aside_beyond(config.unexecuted_weight);
+        }
         let (committed, executed) = (chain.committed().height, chain.executed());
         let mut from_dissemination = Vec::new();
         let dissemination = Dissemination::new(
@@ -76,6 +80,7 @@ impl Validator {
             ),
             vitals: restored.carryover.vitals.clone(),
             votes: VoteWatch::new(&committee),
+            headroom: 1.0,
             reported_room: None,
             refusing_since: None,
             read_index: ReadIndex::new(&committee, me),

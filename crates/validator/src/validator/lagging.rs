@@ -1,0 +1,82 @@
+//! A member that the quorum needs may lag in execution by any time, and goes on voting (C2, C13).
+//!
+//! Seals and handovers need a quorum's execution, so they decide when it must catch up.
+
+use std::collections::BTreeSet;
+
+use tidewater_protocol::Uptime;
+
+use super::Validator;
+use crate::catch_up::Purpose;
+use crate::results::Frontier;
+use crate::{Action, Ending, Missing, OwnLog};
+
+impl Validator {
+    /// Does what a lag calls for. It comes after the chain has moved.
+    pub(super) fn review_lag(&mut self, now: Uptime, actions: &mut Vec<Action>) {
+        let lag = self.chain.execution_lag();
+        self.own_log.read_back(now, self.chain.next_to_read_back(), actions);
+
+        let awaited = self.read_index.awaited_height();
+        if self.ordering.is_some() {
+            self.frontier.ask(now, lag, awaited.is_some(), actions);
+        }
+        if let Some(height) = awaited.filter(|_| Frontier::is_long(lag))
+            && let Some(header) = self.chain.recent_header(height)
+            && let Some(log_end) = self.frontier.log_end_at(height)
+        {
+            self.read_index.on_executed_elsewhere(header, log_end, actions);
+        }
+
+        // A disk that is short for another reason gains nothing by a lower rate.
+        let is_overdue = Frontier::is_long(lag) || self.seals.is_overdue();
+        let headroom = if is_overdue { self.headroom } else { 1.0 };
+        self.dissemination.set_headroom(headroom);
+        self.dissemination
+            .set_execution_awaited(headroom < 1.0 || self.frontier.has_seen(now, Ending::Near));
+    }
+
+    /// E14: whether a restart would take a vote away that the quorum needs. A member whose chain has
+    /// not reached this epoch may have all history before it, which only a join makes short. And once the
+    /// epoch is over, nobody waits for votes, and everybody for its last block.
+    pub(super) fn is_needed_voter(&self, now: Uptime) -> bool {
+        self.dissemination.is_needed()
+            && self.ordering.as_ref().is_some_and(|it| it.rejoined_at().is_some())
+            && self.signer.is_present()
+            && now < self.vitals.silent_from()
+            && self.chain.committed().height >= self.committee.root().height
+            && !self.frontier.has_seen(now, Ending::Reached)
+    }
+
+    /// C13: whether a handover would have to wait for a peer that lags, while nothing is paid.
+    pub(super) fn would_handover_wait(&self) -> bool {
+        let (mut keeping_up, mut needs_laggard) = (self.votes.voters(self.now.uptime), false);
+        keeping_up.insert(self.me);
+        for laggard in self.frontier.laggards(self.now.uptime).iter() {
+            needs_laggard |= keeping_up.remove(laggard);
+        }
+        needs_laggard && keeping_up.len() < self.committee.quorum()
+    }
+
+    pub(super) fn on_own_log_read(
+        &mut self,
+        now: Uptime,
+        log: Option<OwnLog>,
+        actions: &mut Vec<Action>,
+    ) {
+        match (self.own_log.on_loaded(now, log.as_ref()), log) {
+            (Some(Purpose::Commits), Some(log)) => self.on_own_log(now, log, actions),
+            (Some(Purpose::Execution(_)), Some(log)) if !log.blocks.is_empty() => {
+                let stored = BTreeSet::from_iter(log.batches);
+                for block in log.blocks.iter().filter(|it| self.chain.take_up(it)) {
+                    let out = &mut self.from_dissemination;
+                    self.dissemination.take_up(self.now, block, &stored, out);
+                }
+            }
+            (Some(Purpose::Execution(height)), _) => {
+                self.on_missing(now, Missing::Commit(height), actions);
+            }
+            _ => {}
+        }
+    }
+}

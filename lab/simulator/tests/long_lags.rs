@@ -1,0 +1,74 @@
+//! A member that the quorum needs lags in execution by minutes, and the network goes on (C2, C13, E14).
+
+use std::time::Duration;
+
+use tidewater_protocol::AddedParameter;
+use tidewater_scenario::{FaultPlan, Workload};
+use tidewater_simulator::{Run, Scenario, simulate};
+
+const LAGGARD: u16 = 0;
+
+/// Two of seven are down for good. Until `slow_until_s`, another executes two blocks a second, and from
+/// then on a hundred. Memory holds a few seconds of blocks, and a cut comes every few seconds.
+fn lagging(slow_until_s: f64, seconds: f64, more_faults: &str) -> Scenario {
+    let faults = format!("[[fault]]\nkind = 'crash'\nwho = [5, 6]\nat_s = 1\n{more_faults}");
+    let mut scenario = Scenario::calm(7, 0)
+        .with_slow_executor(LAGGARD, 2.0..slow_until_s, Duration::from_millis(500))
+        .with_slow_executor(LAGGARD, slow_until_s..f64::MAX, Duration::from_millis(10))
+        .with_faults_as_they_fall(FaultPlan::parse_for(&faults, 7).unwrap());
+    scenario.workload = Workload::new(10.0, seconds, 64, 0);
+    scenario.validator.unexecuted_weight = 200;
+    scenario.validator.join_lead = Duration::from_secs(10);
+    scenario.parameters = scenario.parameters.with(AddedParameter::CutWeight, 2_000);
+    scenario
+}
+
+fn sound(scenario: &Scenario) -> Run {
+    let run = simulate(scenario, None);
+    assert_eq!(run.violations, []);
+    assert!(run.submissions.iter().all(|it| it.position().is_some()));
+    run
+}
+
+#[test]
+fn c2_payments_reads_and_seals_go_on_while_a_needed_member_lags_by_over_five_minutes() {
+    let run = sound(&lagging(420.0, 480.0, ""));
+    assert!(run.reached["longest lag in s"] > 300, "{:?}", run.reached);
+    assert!(run.longest_gap < Duration::from_secs(2), "{:?}", run.longest_gap);
+    assert_eq!(run.reached["joins from a checkpoint"], 0);
+    assert!(run.reached["laggard's reads back"] > 0 && run.reached["polls covered"] > 300);
+    assert!(run.reached["longest time between seals in s"] < 90, "{:?}", run.reached);
+}
+
+#[test]
+fn c2_a_needed_member_that_restarts_votes_before_it_has_executed_its_log() {
+    let restart = "[[fault]]\nkind = 'crash'\nwho = [0]\nat_s = 100\nfor_s = 1";
+    let run = sound(&lagging(130.0, 160.0, restart));
+    assert!(run.reached["longest lag in s"] > 90, "{:?}", run.reached);
+    assert!(run.longest_gap < Duration::from_secs(4), "{:?}", run.longest_gap);
+}
+
+#[test]
+fn c13_a_change_of_keys_waits_for_a_needed_member_and_payments_do_not() {
+    let change = "[[fault]]\nkind = 'rotate-keys'\nwho = [1]\nat_s = 119";
+    let run = sound(&lagging(120.0, 170.0, change));
+    assert!(run.reached["longest lag in s"] > 90 && run.epochs == 2, "{:?}", run.reached);
+    assert!(run.longest_gap < Duration::from_secs(3), "{:?}", run.longest_gap);
+}
+
+#[test]
+fn c13_so_does_an_amendment() {
+    let change = "[[fault]]\nkind = 'amend-rules'\nwho = [1]\nat_s = 119";
+    let run = sound(&lagging(120.0, 170.0, change));
+    assert!(run.reached["longest lag in s"] > 90 && run.epochs == 2, "{:?}", run.reached);
+    assert!(run.longest_gap < Duration::from_secs(3), "{:?}", run.longest_gap);
+}
+
+#[test]
+fn e14_a_laggard_joins_once_the_quorum_can_spare_it() {
+    let mut scenario = lagging(80.0, 80.0, "");
+    scenario.faults.faults[0].for_s = Some(50.0);
+    let run = sound(&scenario);
+    assert!(run.reached["longest lag in s"] > 30, "{:?}", run.reached);
+    assert!(run.longest_gap < Duration::from_secs(2), "{:?}", run.longest_gap);
+}
