@@ -7,6 +7,8 @@ Most had one of three causes:
 - The ledger's time went back with the log, so old orders were live again.
 - An acceptance named one epoch. Any handover ended it, also one that was made before the loss.
 
+[A later entry](what-the-signers-remember.md) has changed how far the block is dated, what it extends, and what ends an acceptance.
+
 **The choice** is [S14](../docs/spec/ordering.md#safety) and [G15](../docs/spec/amendments.md#rules). The first block after a loss is empty, is dated beyond every order that may have been executed, and is the last of its epoch. An acceptance holds until such a block, across other handovers.
 
 | question | what we chose | what else we weighed |

@@ -6,12 +6,10 @@
 
 **Cause.** Any loss block ended an acceptance, if the mark had a pledge in its epoch. The members pledge before the handover in some runs, and not in others.
 
-**Fix.** A loss block ends no acceptance if two signs both say that it is older: its date is before the acceptance, and the signer had voted beyond its timestamp. The signer now notes the exact time of its first ordinary vote in each epoch, since its steps of a second hid the first two seconds after a loss block.
+**First fix.** A loss block ended no acceptance if it was dated before that, and the signer had voted beyond it. That still erred if the earlier loss was made under fast clocks, or at most f signers had kept `signer.time`.
 
-Either sign alone would leave one member of a bare quorum waiting: the date after one fast clock (wreck-2), and the signer's time after one damaged file, for good. "Voted for it" in place of "beyond it" needs no exact time, but would halt a member that repeats the command between the block and its handover.
+**Fix (S16).** No time decides. A loss block ends an acceptance only if no member had one of that epoch when this member's roll call ended. The data folder notes that. [The design](../what-the-signers-remember.md) has the options.
 
-**Left.** By reading, it still errs if the earlier loss was made under clocks that are ahead of the later acceptance, or if at most f signers have kept `signer.time`.
+**Tests.** `s14_a_kept_block_of_an_earlier_loss_ends_no_acceptance`, `s16_a_kept_block_ends_no_acceptance_although_the_signers_have_lost_its_time`, and ordering's `s16_a_loss_block_that_was_kept_ends_no_later_acceptance_whatever_the_clocks_and_signers_say`.
 
-**Test.** `s14_a_kept_block_of_an_earlier_loss_ends_no_acceptance`, which holds the handover back until all have pledged, and `s14_the_time_of_an_epochs_first_vote_is_noted_however_small_its_step`.
-
-**Cost.** One more write of 40 bytes in each epoch, without a sync.
+**Cost.** One small file in each epoch of a recovery. If more than f members crash between their roll call and that file, a second loss block follows.

@@ -6,6 +6,10 @@
 
 **Cause.** Without a pledge it cannot tell its own loss block from one that a backup has brought (wreck-4). Its acceptance then ends only when a quorum of the *others* has denied the loss.
 
-**Not fixed.** It could count itself among the deniers. But it would then have to drop the roll call too, and with one liar among the rest that loses a final block. A better way may be for the loss block to name the acceptances that it answers, which changes its format.
+**Fix (S16).** Its signer knows that it has never voted in the new epoch, so it has forgotten nothing there. Once f+1 others deny the loss, it answers as they do, and waits for nobody who is silent. [The design](../what-the-signers-remember.md) has the options.
 
-**Test.** `s14_a_member_that_missed_the_loss_block_waits_for_no_member_that_is_down`, marked as expected to fail.
+**Left.** A member that has lost `signer.time` too still needs a quorum of the others, as any with a lost mark does (S8).
+
+**Tests.** `s14_a_member_that_missed_the_loss_block_waits_for_no_member_that_is_down`, and the simulator's `s16_a_member_that_misses_the_loss_block_waits_for_no_member_that_is_down`.
+
+**Cost.** Such a member declares its loss (G15), so one more handover follows.

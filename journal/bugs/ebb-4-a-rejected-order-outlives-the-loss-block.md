@@ -6,6 +6,10 @@
 
 **Cause.** The loss block is dated by the kept limit, and by the time that f+1 members claim.
 
-**Not fixed.** For the first, the block could always jump by the highest limit that an amendment may set. Every recovery would then halve the rate caps for twenty minutes, and not two. Or signers could keep the furthest deadline in place of the time. For the second, the highest claim could count, but then one wrong signer moves the ledger's time at will.
+**Fix (S14).** The block always allows for the longest deadline that any amendment may set, ten minutes. And one member's claim is enough, if it is at most a day beyond that of f+1. [The design](../what-the-signers-remember.md) has the options.
 
-**Tests.** `s14_an_order_under_a_lost_limit_on_deadlines_expires` and `s14_an_order_that_was_dated_ahead_expires_although_the_signers_have_lost_its_time`, marked as expected to fail.
+**Left, and no fix is possible.** If the lost blocks were dated ahead and *no* signer remembers it, nothing that remains differs from a history with true clocks, and any finite jump can be too short. Beyond a day, we still need f+1 signers. That bound is a choice: one signer's word cannot be told from a lie.
+
+**Tests.** `s14_an_order_under_a_lost_limit_on_deadlines_expires`, `s14_an_order_that_was_dated_ahead_expires_although_the_signers_have_lost_its_time` and `s14_one_signer_that_has_kept_its_time_is_enough`.
+
+**Cost.** After a loss the rate caps are halved for twenty minutes, and not two. A member that lies during the recovery can make that two days.

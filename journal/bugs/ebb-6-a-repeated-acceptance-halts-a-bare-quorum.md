@@ -6,6 +6,10 @@
 
 **Cause.** That of [ebb-2](ebb-2-a-member-misses-the-loss-block.md): the new mark has no pledge in the epoch that has ended. And this member ignores the fourth, so no quorum can ever deny the loss to it.
 
-**Not fixed.** It needs the same change. Until then, all take the steps again with the newest hash.
+**Fix (S16).** That of ebb-2. It then declares its loss, and that handover lets the fourth member back in.
 
-**Test.** `s14_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_its_block`, marked as expected to fail.
+**Left.** If it has voted in the new epoch before it goes back and accepts again, it has truly forgotten. With f others down, that is one fault too many, and all must take the steps again.
+
+**Test.** `s14_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_its_block`.
+
+**Cost.** That of ebb-2.

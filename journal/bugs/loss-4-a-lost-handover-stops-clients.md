@@ -24,4 +24,10 @@ Comparing first also stops a void receipt of the lost epoch from passing under t
 
 A client that learned the handover before it was lost cannot judge a file that has no handovers of its own: that looks like a forgery with retired keys. The steps for a lost handover delete its file.
 
-**Left, also with the loss block.** A member that is cut off gives receipts until its lease ends, for up to 7 s, although the others may have undone them by then. `h11_a_member_that_has_just_been_cut_off_gives_no_void_receipt` shows that, and is marked as expected to fail.
+## The lease
+
+A member that was cut off gave receipts until its lease ended, although the others might have undone them by then. Members that leave anyone out now sign nothing until 6 s and three clock skews after their start (S11). Every lease rests on an answer or a commit vote from one of them, from before that start. The wait goes by the steady clock, since the date of the acceptance may be wrong.
+
+**Tests.** `s11_nothing_is_signed_while_a_member_that_is_left_out_may_give_receipts`, in virtual time, and `h11_a_member_that_has_just_been_cut_off_gives_no_void_receipt`. That one used to stop the member's steady clock for good, which no wait can outlast. It now uses the true one.
+
+**Cost.** Such a recovery takes 9 s longer with the defaults.

@@ -6,6 +6,12 @@
 
 **Cause.** A former member gives its handovers without witnesses, since nobody answers it (H11).
 
-**Open.** Clients could prefer the handover that counts more losses. But retired keys could then forge one that wins, where today a client stops. The cure is for a former member to ask the committee that it knows, and to keep silent if f+1 name another handover.
+**Fix (H11).** Twice a second, a former member greets a present one as if it lacked one of its handovers, and compares what it gets. No message is new. A valid rival that counts more losses ends its exemption, so it answers "behind", and its log says why.
 
-**Test.** `h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out`, marked as expected to fail.
+Clients could prefer the handover that counts more losses instead. But retired keys could then forge one that wins. Here they can only silence a former member.
+
+**Left.** It gives the lost handover until it has reached a member that has the new one, also after each restart. That takes about a second.
+
+**Test.** `h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out`.
+
+**Cost.** A guest or a former member fetches two handovers a second.

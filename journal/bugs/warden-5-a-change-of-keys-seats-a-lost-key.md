@@ -6,6 +6,8 @@
 
 **Cause.** The declaration for a change in place never lapses, as a move's does (G17).
 
-**Open.** Let it lapse in a new version. A change of addresses alone must not, and a lapsed change would no longer share an amendment's handover, so the simulator must judge that.
+**Fix (G17).** From version 8 it lapses if the change brings a new voting key, unless the old one is called stolen or lost. The validator declares again just before the interval ends, and only if its signer has the key. A change of addresses does not lapse.
 
-**Test.** `g17_new_keys_in_place_are_not_seated_on_a_declaration_from_long_ago`, marked.
+**Test.** `g17_new_keys_in_place_are_not_seated_on_a_declaration_from_long_ago`.
+
+**Cost.** A change of keys that has waited over 10 s no longer shares an amendment's handover. Versions 6 and 7 are frozen, and keep the fault.

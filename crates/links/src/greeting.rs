@@ -15,11 +15,12 @@ use std::collections::HashSet;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tidewater_protocol::{CertifiedHandover, Digest, Epoch, Epochs, codec};
+use tidewater_protocol::{CertifiedHandover, Digest, Epoch, Epochs, Handover, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -33,6 +34,8 @@ use crate::{Peer, Rate, Receiver, dialer};
 /// A TLS handshake begins with 22 instead.
 pub(crate) const FIRST_BYTE: u8 = b'H';
 const INTERVAL: Duration = Duration::from_millis(200);
+/// Between two comparisons by a validator that is no member.
+const COMPARING_INTERVAL: Duration = Duration::from_millis(500);
 /// Of the peers that say they are ahead. Some may be lying.
 const AHEAD_AT_ONCE: usize = 2;
 const MAX_HANDOVER_BYTES: u32 = 1 << 20;
@@ -51,6 +54,8 @@ pub(crate) struct Greeter {
     /// The addresses whose greetings are being answered. Each gets one at a time.
     callers: Mutex<HashSet<IpAddr>>,
     lookups: Lookups,
+    /// Whether a member has shown that an accepted loss has undone one of our handovers (H11).
+    pub(crate) is_undone: AtomicBool,
 }
 
 impl Greeter {
@@ -60,9 +65,9 @@ impl Greeter {
         receiver: Arc<dyn Receiver>,
         epochs: Epochs,
     ) -> Self {
-        let (callers, lookups, pin) = Default::default();
+        let (callers, lookups, pin, is_undone) = Default::default();
         let (rosters_epochs, epochs) = (Mutex::new(epochs.clone()), Mutex::new(epochs));
-        Self { network, table, receiver, epochs, rosters_epochs, pin, callers, lookups }
+        Self { network, table, receiver, epochs, rosters_epochs, pin, callers, lookups, is_undone }
     }
 
     /// What greetings have brought so far may be forged, unless it leads to `handover`.
@@ -96,6 +101,7 @@ impl Greeter {
 
     /// Greets, for ever, those whose epoch is or may be another than ours.
     pub(crate) async fn run(self: Arc<Self>, seeds: Vec<String>) {
+        tokio::spawn(self.clone().compare_with_members());
         loop {
             sleep(INTERVAL).await;
             self.report();
@@ -107,6 +113,48 @@ impl Greeter {
                 });
             }
         }
+    }
+
+    /// No member answers a former one, which has thus no witnesses for its handovers. But any caller may
+    /// greet as if it lacked one, and see whether the members have another.
+    async fn compare_with_members(self: Arc<Self>) {
+        loop {
+            sleep(COMPARING_INTERVAL).await;
+            let choose = || {
+                let (ours, table, random) = (self.newest().0, self.table.read(), &mut rand::rng());
+                let others = table.members().filter(|_| table.me.as_usize() >= table.member_count);
+                let peer = table.get(others.choose(random)?.0)?.peer.read();
+                // Any may be the first that was undone, but the newest is the likeliest.
+                let before =
+                    if rand::random() { (0..ours).choose(random) } else { ours.checked_sub(1) };
+                Some((Owner::of(&peer, false), peer.address.clone(), Epoch(before?)))
+            };
+            if let Some((owner, address, before)) = choose() {
+                let greeter = self.clone();
+                tokio::spawn(async move {
+                    _ = timeout(HANDSHAKE_TIMEOUT, greeter.compare(owner, &address, before)).await;
+                });
+            }
+        }
+    }
+
+    async fn compare(&self, owner: Owner, address: &str, before: Epoch) -> io::Result<()> {
+        let (mut socket, theirs) = self.call(owner, address, before).await?;
+        let known = self.epochs.lock().clone();
+        let Some(own) = known.handovers_after(before).first().filter(|_| theirs > before) else {
+            return Ok(());
+        };
+        let shown: CertifiedHandover =
+            codec::decode(&read_handover(&mut socket).await?).map_err(io::Error::other)?;
+        let rank = |it: &Handover| (it.configuration.accepted_losses(), it.last.timestamp);
+        if rank(&shown.statement) > rank(&own.statement)
+            && let Some(signers) = known.committee(before)
+            && Epochs::new(signers).extend(shown).is_ok()
+            && !self.is_undone.swap(true, Relaxed)
+        {
+            tracing::error!("an accepted loss has undone this validator's handovers; wipe it");
+        }
+        Ok(())
     }
 
     /// Both sides try, since a firewall may let only one of them dial.
@@ -139,11 +187,22 @@ impl Greeter {
     }
 
     async fn greet(&self, owner: Owner, address: &str) -> io::Result<()> {
-        let found = self.lookups.find(owner, address).await?;
-        let (mut socket, ours) = (dialer::connect(found).await?, self.newest());
+        let ours = self.newest();
+        let (socket, theirs) = self.call(owner, address, ours).await?;
+        self.exchange(socket, Some(address), ours, theirs).await
+    }
+
+    /// Returns the callee's epoch too.
+    async fn call(
+        &self,
+        owner: Owner,
+        address: &str,
+        ours: Epoch,
+    ) -> io::Result<(TcpStream, Epoch)> {
+        let mut socket = dialer::connect(self.lookups.find(owner, address).await?).await?;
         socket.write_all(&codec::encode(&(FIRST_BYTE, self.network, ours))).await?;
         let theirs = Epoch(socket.read_u32_le().await?);
-        self.exchange(socket, Some(address), ours, theirs).await
+        Ok((socket, theirs))
     }
 
     pub(crate) async fn answer(&self, mut socket: TcpStream, caller: IpAddr) -> io::Result<()> {
@@ -210,9 +269,7 @@ impl Greeter {
         epoch: Epoch,
         apart: Option<&Mutex<Epochs>>,
     ) -> io::Result<()> {
-        let size_bytes = socket.read_u32_le().await?.min(MAX_HANDOVER_BYTES);
-        let mut bytes = Vec::new();
-        socket.take(size_bytes.into()).read_to_end(&mut bytes).await?;
+        let bytes = read_handover(socket).await?;
         let mut epochs = apart.unwrap_or(&self.epochs).lock();
         if apart.is_none() && !self.leads_to_pin(&epochs) {
             return Err(io::Error::other("a handover was pinned meanwhile"));
@@ -238,6 +295,13 @@ impl Greeter {
         }
         Ok(())
     }
+}
+
+async fn read_handover(socket: &mut TcpStream) -> io::Result<Vec<u8>> {
+    let size_bytes = socket.read_u32_le().await?.min(MAX_HANDOVER_BYTES);
+    let mut bytes = Vec::new();
+    socket.take(size_bytes.into()).read_to_end(&mut bytes).await?;
+    Ok(bytes)
 }
 
 /// Frees the caller's address, however its greeting ends.

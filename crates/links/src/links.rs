@@ -108,6 +108,11 @@ impl Links {
         Ok(())
     }
 
+    /// Whether this validator is no member, and has seen that an accepted loss has undone its handovers.
+    pub fn has_undone_handovers(&self) -> bool {
+        self.greeter.is_undone.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// From now on, takes only a chain of handovers that leads through the one with this hash.
     pub fn pin(&self, handover: tidewater_protocol::Digest) {
         self.greeter.pin(handover);

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, Commit, CommitCertificate, Height, Recipients, Round, SignerSet, Timestamp, Uptime,
-    ValidatorIndex, Verified,
+    Block, Commit, CommitCertificate, Height, Recipients, Round, SignerSet, Uptime, ValidatorIndex,
+    Verified,
 };
 
-use crate::{DoubleVote, Job, Message, Past, Unsigned, VotingRecord};
+use crate::{Acceptance, DoubleVote, Ending, Job, Message, Past, Unsigned, VotingRecord};
 
 /// Something for the caller to do.
 #[derive(Clone, Debug)]
@@ -68,9 +68,8 @@ pub struct Restored {
     pub incumbent: Option<ValidatorIndex>,
     /// The peers that must all show what they hold, if it has accepted a loss in this epoch (S11).
     pub roll_call: SignerSet,
-    /// If it has accepted a loss that a loss block must end: the timestamp of the latest block that
-    /// its signer had voted for, or zero (S14).
-    pub acceptance: Option<Timestamp>,
+    /// If it has accepted a loss that a loss block must end (S14).
+    pub acceptance: Option<Acceptance>,
 }
 
 /// A view of ordering for operators.
@@ -92,8 +91,8 @@ pub struct Status {
     pub awaited: SignerSet,
     /// Whether all of those have answered, so that only their blocks or batches are lacking.
     pub awaits_only_blocks: bool,
-    /// Whether a quorum has said that it has accepted no loss (S14).
-    pub is_loss_refuted: bool,
+    /// What ends its acceptance of a loss, once that is known (S16).
+    pub ending: Option<Ending>,
     /// How many rounds have timed out, not counting those given up at the start (S6).
     pub failed_rounds: u64,
     /// How many bundles wait here for a block.

@@ -17,10 +17,10 @@ use std::sync::Arc;
 
 use tidewater_protocol::{
     Block, BlockBody, BlockHeader, BlockRef, Digest, Recipients, Signature, SignerSet,
-    ValidatorIndex, Verified,
+    ValidatorIndex, Verified, Vote,
 };
 
-use crate::blocks::{BlockStore, Gap};
+use crate::blocks::{BlockStore, Chain, Gap};
 use crate::dating::earliest_child_of;
 use crate::job::Task;
 use crate::outbox::Outbox;
@@ -115,6 +115,7 @@ impl Election {
             return;
         }
         let is_after_loss = view.is_loss_block_due(&parent);
+        let Some(parent) = view.parent_of_candidate(parent, blocks.chain()) else { return };
         let (draw, timestamp, date) = if is_after_loss {
             let Some((timestamp, date)) = view.times_after_loss(&parent) else { return };
             (view.draw_after_loss(&parent), timestamp, date)
@@ -172,7 +173,14 @@ impl Election {
 
     /// Once the window has closed, verifies candidates until one is sound. Mostly that is the first.
     /// But every liar can forge a ticket that ranks first, and one job goes through all of those.
-    pub fn check(&mut self, votes: &VoteCollector, pool: &Pool, view: &View, out: &mut Outbox) {
+    pub fn check(
+        &mut self,
+        votes: &VoteCollector,
+        pool: &Pool,
+        chain: &Chain,
+        view: &View,
+        out: &mut Outbox,
+    ) {
         if self.is_checking || self.favourite.is_some() || !self.is_closed(votes, view, out) {
             return;
         }
@@ -180,7 +188,7 @@ impl Election {
             (candidate.clone(), pool.bundles.unknown_among(&candidate.block.body().bundles))
         };
         let best_first: Vec<_> = (self.candidates.values())
-            .filter(|candidate| is_in_place(candidate, view))
+            .filter(|candidate| is_in_place(candidate, chain, view))
             .take(view.committee.one_honest())
             .map(with_unknown_certificates)
             .collect();
@@ -204,14 +212,16 @@ impl Election {
         (self.is_checking, self.favourite) = (false, favourite);
     }
 
-    /// The candidate to vote for, once V3 can be checked. If it breaks that, the next has its turn.
+    /// The candidate to vote for and its parent, once V3 can be checked. If it breaks that, the next has its turn.
     pub fn take_favourite(
         &mut self,
         blocks: &mut BlockStore,
         view: &View,
-    ) -> Option<Verified<Proposal>> {
+    ) -> Option<(Verified<Proposal>, Vote)> {
         let Proposal { block, sync_info, .. } = &**self.favourite.as_ref()?;
-        let parent = sync_info.certified_vote(&view.committee).block;
+        let certified = sync_info.certified_vote(&view.committee);
+        let base = view.parent_of_candidate(certified, blocks.chain());
+        let parent = base.unwrap_or(certified).block;
         let is_valid = (*block.body() == BlockBody::default() && !blocks.may_meet_undone)
             || match blocks.follow(parent, view) {
                 Ok(()) => blocks.chain().admits(block),
@@ -220,7 +230,7 @@ impl Election {
             };
         self.candidates.retain(|it, _| it.proposer != block.header().proposer);
         let is_high_enough = parent.rank() >= view.sync_info().committed_rank(); // L9
-        self.favourite.take().filter(|_| is_valid && is_high_enough)
+        self.favourite.take().filter(|_| is_valid && is_high_enough).zip(base)
     }
 }
 
@@ -232,8 +242,9 @@ fn is_likely_to_win(lot: Digest, size: usize) -> bool {
 
 /// V1 and V2 for a candidate. The earliest date that it could have is never too far ahead: a quorum
 /// has accepted the parent's, which a lying leader may have put beyond the reach of a slow clock.
-fn is_in_place(Proposal { block, sync_info, .. }: &Proposal, view: &View) -> bool {
-    let parent = sync_info.certified_vote(&view.committee);
+fn is_in_place(Proposal { block, sync_info, .. }: &Proposal, chain: &Chain, view: &View) -> bool {
+    let certified = sync_info.certified_vote(&view.committee);
+    let Some(parent) = view.parent_of_candidate(certified, chain) else { return false };
     let is_valid = if view.is_loss_block_due(&parent) {
         view.admits_after_loss(block, &parent)
     } else {

@@ -57,10 +57,12 @@ pub use action::{Action, Restored, Status};
 pub use config::Config;
 pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError, Proposed};
 pub use job::{Job, Outcome};
+pub use loss::{Acceptance, Ending};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
+pub use roll_call::LONGEST_LEASE;
 pub use safety::{
-    Anchor, Ground, Held, Mark, MarkEntry, Past, Pledge, Rules, Unsafe, VotingRecord,
+    Anchor, Bypass, Ground, Held, Mark, MarkEntry, Past, Pledge, Rules, Trail, Unsafe, VotingRecord,
 };
 pub use succession::LONGEST_LEAVING;
 pub use sync_info::{Reach, SyncInfo};

@@ -7,13 +7,17 @@
 //! It is always a candidate. No leader's block gets a vote meanwhile, so an election comes.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidewater_protocol::{
-    Block, BlockBody, BlockHeader, Now, SignerSet, Timestamp, ValidatorIndex, Vote,
+    Block, BlockBody, BlockHeader, Committee, Epoch, Now, Parameters, SignerSet, Timestamp,
+    ValidatorIndex, Vote,
 };
 
+use crate::blocks::{Chain, parent_of};
 use crate::dating::{Dating, earliest_child_of};
 use crate::view::View;
+use crate::{Restored, Trail};
 
 /// By how many tolerances a proposer dates the block beyond the last deadline.
 const MARGIN: u32 = 4;
@@ -21,24 +25,51 @@ const MARGIN: u32 = 4;
 const MARGINS: [u32; 2] = [1, 8];
 /// By how many tolerances its date may differ from a voter's. It pays nothing, so this is generous.
 const DATE_ERROR: u32 = 5;
+/// By so much one member's claim can move the block beyond that of f+1. The others' signers may have
+/// forgotten. But it may lie, and the ledger's time takes twice as long to come back (T3).
+const LONE_CLAIM: Duration = Duration::from_secs(86_400);
+
+/// A loss that this validator's operator has accepted, and that has not ended.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Acceptance {
+    /// Its signer's, when it did so.
+    pub trail: Trail,
+    /// Whether a handover since that epoch counts a loss, be that this one or an earlier one.
+    pub is_counted: bool,
+}
+
+/// What ends an acceptance (S16). The driver keeps it, and tells of no acceptance that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+pub enum Ending {
+    /// Any loss block of this epoch. No member had one when all had shown what they hold.
+    LossBlockOf(Epoch),
+    /// A quorum has forgotten nothing, so it ends once this validator has caught up.
+    Refutation,
+}
 
 /// Who has accepted a loss, by each member's latest pong.
 #[derive(Debug, Default)]
 pub(crate) struct Acceptances {
-    /// If this validator has: the timestamp of the latest block that its signer had voted for.
-    own: Option<Timestamp>,
-    /// The peers that have, and how far each says that the ledger's time may have come.
-    claims: BTreeMap<ValidatorIndex, Timestamp>,
+    own: Option<Acceptance>,
+    /// Whether it had one at its start.
+    was_open: bool,
+    /// Whether any loss block of this epoch is newer than that.
+    is_block_new: bool,
+    /// The peers that it does not leave out.
+    called: SignerSet,
+    /// The peers that have accepted one, and where each says that the lost blocks may have led.
+    claims: BTreeMap<ValidatorIndex, Trail>,
     /// The peers that have not. Only one that has forgotten nothing sends a pong.
     deniers: SignerSet,
 }
 
 impl Acceptances {
-    pub fn new(own: Option<Timestamp>) -> Self {
-        Self { own, ..Self::default() }
+    pub fn new(restored: &Restored) -> Self {
+        let (own, called) = (restored.acceptance.clone(), restored.roll_call.clone());
+        Self { was_open: own.is_some(), own, called, ..Self::default() }
     }
 
-    pub fn on_pong(&mut self, from: ValidatorIndex, claim: Option<Timestamp>) {
+    pub fn on_pong(&mut self, from: ValidatorIndex, claim: Option<Trail>) {
         if let Some(claim) = claim {
             self.claims.insert(from, claim);
             self.deniers.remove(from);
@@ -47,19 +78,53 @@ impl Acceptances {
             self.deniers.insert(from);
         }
     }
+
+    /// S16: says whether it now knows that it has only missed its loss block. It has never voted in this
+    /// epoch, so it has forgotten nothing. Its signer may be restored, so every quorum must have a denier too.
+    pub fn withdraw_if_answered(&mut self, committee: &Committee) -> bool {
+        let is_denied = self.deniers.len() > committee.size() - committee.quorum();
+        self.own
+            .take_if(|it| is_denied && it.is_counted && it.trail.ends_before(committee))
+            .is_some()
+    }
+
+    fn has_heard_all(&self) -> bool {
+        self.called.iter().all(|it| self.claims.contains_key(&it) || self.deniers.contains(it))
+    }
 }
 
 impl View {
-    /// How far the ledger's time may have come in the lost blocks, if this validator has accepted a
-    /// loss. That time may still be ahead after an outage, so its lead is added to the date.
-    pub fn claim_of_lost_time(&self) -> Option<Timestamp> {
-        let (voted_until, kept) = (self.acceptances.own?, self.safety.certified());
+    /// Where the lost blocks may have led, if this validator has accepted a loss. The ledger's time may
+    /// still be ahead after an outage, so its lead is added to the date.
+    pub fn claim_after_loss(&self) -> Option<Trail> {
+        let (trail, kept) = (&self.acceptances.own.as_ref()?.trail, self.safety.certified());
         let by_lead = self.clocks.date + kept.timestamp.since(kept.date());
-        Some(voted_until.max(by_lead).max(self.clocks.ledger))
+        let voted_until = trail.voted_until.max(by_lead).max(self.clocks.ledger);
+        Some(Trail { voted_until, ..trail.clone() })
+    }
+
+    /// S16: call it when the handshake ends. The kept blocks may end with the loss block of an earlier loss.
+    pub fn note_shown_blocks(&mut self, chain: &Chain) {
+        let is_final_ordinary = match &self.sync_info().committed {
+            Some(proof) if self.sync_info().uncertified_final().is_some() => {
+                let last = proof.statement.0;
+                chain.get((last.height, last.digest)).is_some_and(|it| !it.header().marks_loss())
+            }
+            _ => true,
+        };
+        self.acceptances.is_block_new |= is_final_ordinary
+            && !self.safety.certified().marks_loss()
+            && !self.safety.has_forgotten();
+    }
+
+    pub fn ending_of_acceptance(&self) -> Option<Ending> {
+        let Acceptances { was_open, is_block_new, .. } = self.acceptances;
+        let by_block = is_block_new.then_some(Ending::LossBlockOf(self.committee.epoch()));
+        self.is_loss_refuted().then_some(Ending::Refutation).or(by_block).filter(|_| was_open)
     }
 
     /// Whether a quorum has neither forgotten nor accepted anything, so that no final block is lost.
-    pub fn is_loss_refuted(&self) -> bool {
+    fn is_loss_refuted(&self) -> bool {
         let Acceptances { own, deniers, .. } = &self.acceptances;
         deniers.len() + usize::from(own.is_none()) >= self.committee.quorum()
     }
@@ -72,7 +137,32 @@ impl View {
             && (parent.marks_loss() || (is_accepted && !self.is_loss_refuted()))
     }
 
-    /// The draw of such a child.
+    /// What a candidate must extend, if its highest block is `certified`. That is this very block, unless f+1
+    /// have voted to pass over it before the loss (S15). Its orders may then have been called expired.
+    pub fn parent_of_candidate(&self, certified: Vote, chain: &Chain) -> Option<Vote> {
+        if certified.marks_loss() || !self.is_loss_block_due(&certified) {
+            return Some(certified);
+        }
+        let (Acceptances { own, claims, .. }, committee) = (&self.acceptances, &self.committee);
+        let mut kept = certified;
+        while kept.block.height > self.proven_height() {
+            let passes_over = |trail: &Trail| {
+                trail.passes_over(kept.block.rank(), committee.epoch(), committee.root_timestamp())
+            };
+            let own = own.as_ref().is_some_and(|it| passes_over(&it.trail));
+            let count = claims.values().filter(|it| passes_over(it)).count() + usize::from(own);
+            if count < committee.one_honest() {
+                // A restart skips the roll call, and the others who have passed over it may be yet to answer.
+                return (!own || self.acceptances.has_heard_all()).then_some(kept);
+            }
+            let parent = parent_of(chain.get((kept.block.height, kept.block.digest))?);
+            let is_root = parent.0 == committee.root().height;
+            kept = if is_root { Vote::root(committee) } else { chain.get(parent)?.vote() };
+        }
+        Some(kept)
+    }
+
+    /// The draw of a child that marks a loss.
     pub fn draw_after_loss(&self, parent: &Vote) -> u64 {
         parent.draw_in(self.round) | BlockHeader::LOSS_BIT
     }
@@ -84,7 +174,9 @@ impl View {
             return Some((earliest_child_of(parent), parent.date));
         }
         let dating = self.dating(parent);
-        let timestamp = self.last_deadline(parent)? + MARGIN * dating.tolerance;
+        let (shared, claims) = self.claimed_times()?;
+        let reached = claims.into_iter().rfind(|&it| it <= shared + LONE_CLAIM)?;
+        let timestamp = self.last_deadline(reached, parent) + MARGIN * dating.tolerance;
         let ahead = Dating { now: Now { ledger: timestamp, ..self.clocks }, ..dating };
         Some((timestamp, ahead.choose(timestamp)))
     }
@@ -97,9 +189,10 @@ impl View {
         } else {
             let most_error = DATE_ERROR * tolerance + self.timing.election_window();
             header.date().gap(self.clocks.date) <= most_error
-                && self.last_deadline(parent).is_some_and(|deadline| {
+                && self.claimed_times().is_some_and(|(shared, _)| {
+                    let deadline = self.last_deadline(shared, parent);
                     let [least, most] = MARGINS.map(|it| deadline + it * tolerance);
-                    (least..=most).contains(&header.timestamp)
+                    (least..=most + LONE_CLAIM).contains(&header.timestamp)
                 })
         };
         has_right_times
@@ -107,14 +200,20 @@ impl View {
             && *block.body() == BlockBody::default()
     }
 
-    /// The latest deadline that an order in a lost block can have. Of the claims it takes the highest
-    /// that f+1 have reached: so many have voted for any final block, and no liar can raise that.
-    fn last_deadline(&self, parent: &Vote) -> Option<Timestamp> {
-        let peers = self.acceptances.claims.values().copied();
-        let mut claims = Vec::from_iter(peers.chain(self.claim_of_lost_time()));
-        claims.sort_unstable();
-        let reached = *claims.iter().rev().nth(self.committee.one_honest() - 1)?;
-        let deadline = self.committee.latest_deadline(reached.max(parent.timestamp));
-        Some(deadline.max(self.clocks.ledger))
+    /// The highest time that f+1 claims have reached, which no liar can raise, and all of them in their order.
+    fn claimed_times(&self) -> Option<(Timestamp, Vec<Timestamp>)> {
+        let own = self.claim_after_loss();
+        let all = self.acceptances.claims.values().chain(&own);
+        let mut times = Vec::from_iter(all.map(|it| it.voted_until));
+        times.sort_unstable();
+        Some((*times.iter().rev().nth(self.committee.one_honest() - 1)?, times))
+    }
+
+    /// The latest deadline of an order in a lost block, if those have `reached` this time. A lost
+    /// amendment may have raised the limit as far as any can.
+    fn last_deadline(&self, reached: Timestamp, parent: &Vote) -> Timestamp {
+        let reached = reached.max(parent.timestamp);
+        let longest = Duration::from_millis(Parameters::LONGEST_DEADLINE_AHEAD_MS);
+        self.committee.latest_deadline(reached).max(reached + longest).max(self.clocks.ledger)
     }
 }

@@ -11,7 +11,7 @@ use tidewater_protocol::{
     ValidatorIndex, Vote, codec,
 };
 
-use crate::{DoubleProposal, Proposed, SyncInfo, Timeout};
+use crate::{DoubleProposal, Proposed, SyncInfo, Timeout, Trail};
 
 /// A message of the ordering protocol.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,9 +60,8 @@ pub enum Message {
     Abstention(Round),
     /// The sender takes this many microseconds to vouch for a batch (L11).
     Delay(u32),
-    /// In place of a [`Self::Pong`]: "I have accepted a loss, and the ledger's time may have come this
-    /// far in the lost blocks" (S14).
-    PongAfterLoss(Pong, Timestamp),
+    /// In place of a [`Self::Pong`]: "I have accepted a loss, and the lost blocks may have led here" (S14).
+    PongAfterLoss(Pong, Trail),
 }
 
 /// A block, and the proofs that entitle its sender to propose it.
@@ -145,9 +144,12 @@ impl Message {
             Self::Timeout { timeout, sync_info } => {
                 timeout.share.signer == sender && sync_info.is_coherent()
             }
-            Self::SyncInfo(sync_info)
-            | Self::Pong(Pong { sync_info, .. })
-            | Self::PongAfterLoss(Pong { sync_info, .. }, _) => sync_info.is_coherent(),
+            Self::SyncInfo(sync_info) | Self::Pong(Pong { sync_info, .. }) => {
+                sync_info.is_coherent()
+            }
+            Self::PongAfterLoss(Pong { sync_info, .. }, claim) => {
+                sync_info.is_coherent() && claim.bypasses.len() <= Trail::MOST_BYPASSES
+            }
             Self::Bundles(certificates) => {
                 let is_sound = |Bundle { author, batches, .. }: &Bundle| {
                     committee.contains(*author) && batches.len() <= Bundle::MAX_BATCHES

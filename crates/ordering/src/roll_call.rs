@@ -5,11 +5,17 @@
 //! pledge makes its certificates durable, and the others could not go on without their blocks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use tidewater_protocol::{Height, Rank, SignerSet, ValidatorIndex};
+use tidewater_protocol::{Height, Rank, SignerSet, Uptime, ValidatorIndex};
 
 use crate::view::View;
 use crate::{Reach, SyncInfo};
+
+/// For so long after it has last heard from the others, a validator may give receipts (H11).
+pub const LONGEST_LEASE: Duration = Duration::from_secs(6);
+/// A commit can be dated one skew ahead, and counts as fresh for two more.
+const SKEWS_IN_A_LEASE: u32 = 3;
 
 #[derive(Debug)]
 pub(crate) struct RollCall {
@@ -17,6 +23,8 @@ pub(crate) struct RollCall {
     claims: BTreeMap<ValidatorIndex, Option<(Reach, Rank)>>,
     /// Up to here, the blocks that its certificates prove are here with their batches.
     pub held: Height,
+    /// Until then, a member that is left out may give receipts of the blocks that are to be undone.
+    leases_end_at: Uptime,
 }
 
 impl RollCall {
@@ -25,7 +33,22 @@ impl RollCall {
         let own = (view.me, Some((Reach::default(), view.sync_info().committed_rank())));
         let claims =
             called.iter().map(|peer| (peer, None)).chain((!called.is_empty()).then_some(own));
-        Self { claims: claims.collect(), held: Height(0) }
+        let leaves_out = (1..view.committee.size() - 1).contains(&called.len());
+        let lease = LONGEST_LEASE + SKEWS_IN_A_LEASE * view.committee.parameters().max_clock_skew();
+        let leases_end_at = if leaves_out { view.now + lease } else { Uptime(0) };
+        Self { claims: claims.collect(), held: Height(0), leases_end_at }
+    }
+
+    /// Whether this validator may begin to sign.
+    pub fn is_over(&self, view: &View) -> bool {
+        self.awaited(view).next().is_none()
+            && (self.leases_end_at <= view.now || !view.safety.has_blank_mark())
+    }
+
+    /// S16: nothing is to be undone, so it waits only for what it has been shown.
+    pub fn call_off(&mut self) {
+        self.claims.retain(|_, claim| claim.is_some());
+        self.leases_end_at = Uptime(0);
     }
 
     pub fn calls_anybody(&self) -> bool {

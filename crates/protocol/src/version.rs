@@ -57,6 +57,8 @@ pub struct Rules {
     pub entered_seizures: bool,
     /// A hold expires by the block's date, which is true again once the clocks are (E25).
     pub dated_holds: bool,
+    /// The declaration for a new voting key lapses, even if that is in place (G17).
+    pub fresh_keys: bool,
 }
 
 impl Rules {
@@ -90,6 +92,7 @@ impl Rules {
             counted_losses: version >= 8,
             entered_seizures: version >= 8,
             dated_holds: version >= 8,
+            fresh_keys: version >= 8,
         }
     }
 }

@@ -56,7 +56,7 @@ impl Desk {
             let key = self.keys.read().voting_key(caller);
             match (&run[0], key) {
                 (Request::Status | Request::Enter(_), key) => {
-                    replies.extend(self.enter(key, network, run)?);
+                    replies.extend(self.enter(caller, key, network, run)?);
                 }
                 (Request::Sign(messages), key) => replies.push(sign(key, network, messages)),
                 (Request::SignFinal(epoch, vote), key) => {
@@ -86,7 +86,7 @@ impl Desk {
                 }
                 (change, key) => {
                     self.change(network, change)?;
-                    replies.extend(self.enter(key, network, &[Request::Status])?);
+                    replies.extend(self.enter(caller, key, network, &[Request::Status])?);
                 }
             }
         }
@@ -96,35 +96,38 @@ impl Desk {
     /// S10.
     fn enter(
         &self,
+        caller: LinkKey,
         key: Option<ValidatorKey>,
         network: NetworkId,
         requests: &[Request],
     ) -> io::Result<Vec<Reply>> {
+        let voters = self.keys.read().voters();
         let mut marks = self.marks.lock();
-        let (mut allowed, mut voted_in) = (Vec::new(), None);
+        let (mut allowed, mut votes) = (Vec::new(), Vec::new());
         for request in requests {
             let mut message = None;
             if let (Request::Enter(entry), Some(_)) = (request, &key) {
-                match marks.get(network).after(entry) {
+                match marks.get_for(caller, network).after(entry) {
+                    Ok(guests) if guests.epoch > guests.anchor.epoch && voters.len() > 1 => {
+                        marks.clear(caller, network, guests);
+                    }
                     Ok(raised) => {
                         marks.set(network, raised)?;
-                        if entry.pledge.is_some_and(|it| it.is_ordinary_vote()) {
-                            voted_in = Some(entry.epoch);
-                        }
+                        let vote = entry.pledge.filter(|it| it.is_ordinary_vote());
+                        votes.extend(vote.map(|it| (entry.epoch, it)));
                         message = entry.pledge.map(|pledge| pledge.message(network, entry.epoch));
                     }
                     Err(reason) => tracing::warn!(%reason, "refused to sign"),
                 }
             }
-            allowed.push((marks.get(network), message));
+            allowed.push((marks.get_for(caller, network), message));
         }
         marks.sync()?;
-        if let Some(epoch) = voted_in {
-            marks.on_ordinary_vote(network, epoch, self.network.is_some());
+        for (epoch, vote) in votes {
+            marks.on_ordinary_vote(network, epoch, vote);
         }
         drop(marks);
-        let (key, voters) =
-            (key.map(|it| it.into_signer(ValidatorIndex(0))), self.keys.read().voters());
+        let key = key.map(|it| it.into_signer(ValidatorIndex(0)));
         let reply = |(mark, message): (_, Option<Vec<u8>>)| {
             let signature = key.as_ref().zip(message).map(|(key, it)| key.sign_message(&it));
             Reply::Status(Status { mark, voters: voters.clone() }.into(), signature)

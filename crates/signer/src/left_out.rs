@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_protocol::{Digest, Epoch, Height, Round, SignerSet, Timestamp};
+use tidewater_ordering::Trail;
+use tidewater_protocol::{Digest, Epoch, Height, NetworkId, Round, SignerSet, Timestamp};
 
 use crate::Keys;
 use crate::files::{blame, sync_name};
@@ -27,10 +28,10 @@ pub struct LeftOut {
     /// Or before this.
     #[borsh(deserialize_with = "read_if_any")]
     pub lineage: Option<Lineage>,
-    /// Or before this: the latest timestamp that the keys had voted for, or zero. The signer fills it in.
+    /// Or before this: the network, and where the keys' votes had led there. The signer fills it in.
     /// A record without it is an earlier release's, which no loss block ends.
     #[borsh(deserialize_with = "read_if_any")]
-    pub voted_until: Option<Timestamp>,
+    pub trail: Option<(NetworkId, Trail)>,
 }
 
 /// What tells a backup that may hold undone blocks from one that cannot.

@@ -4,8 +4,8 @@ use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ordering::{Anchor, Mark};
-use tidewater_protocol::{Digest, Epoch, NetworkId, Timestamp};
+use tidewater_ordering::{Anchor, Mark, Pledge};
+use tidewater_protocol::{Digest, Epoch, LinkKey, NetworkId, Timestamp};
 
 use crate::Keys;
 use crate::files::MARK_FILE;
@@ -38,6 +38,13 @@ impl Record {
     }
 }
 
+/// A mark that only one caller sees, in place of one that is lost.
+struct Clearance {
+    caller: (LinkKey, NetworkId),
+    loss: u64,
+    mark: Mark,
+}
+
 /// The marks of one validator's keys.
 pub struct Marks {
     file: MarkFile,
@@ -49,6 +56,8 @@ pub struct Marks {
     loss: u64,
     /// The epoch of the last ordinary vote that this process has signed.
     voted_in: Option<Epoch>,
+    /// What a guest has shown that shares these marks with a member (S9).
+    clearance: Option<Clearance>,
 }
 
 impl Marks {
@@ -73,9 +82,9 @@ impl Marks {
         let (left_out, mut time) = (LeftOutFile::of(folder, keys), TimeFile::of(folder));
         // A power cut may have undone its last writes, and the mark may be about to be given up.
         if let Some((network, mark)) = synced.marks.first() {
-            time.note(*network, mark.voted_until());
+            time.raise(*network, mark.voted_until());
         }
-        Ok(Self { file, left_out, time, synced, newest, loss, voted_in: None })
+        Ok(Self { file, left_out, time, synced, newest, loss, voted_in: None, clearance: None })
     }
 
     /// Gives a new signer's folder the marks in `file`, which a validator wrote with the secret
@@ -97,6 +106,23 @@ impl Marks {
         }
     }
 
+    /// The mark that holds for `caller`.
+    pub(crate) fn get_for(&self, caller: LinkKey, network: NetworkId) -> Mark {
+        let shared = self.get(network);
+        let holds = |it: &&Clearance| {
+            (it.caller, Some(it.loss)) == ((caller, network), shared.loss)
+                && shared.epoch < it.mark.epoch
+        };
+        self.clearance.as_ref().filter(holds).map_or(shared, |it| it.mark)
+    }
+
+    /// Takes a guest's mark for the next epoch (S9). That would tell a member with another key that its
+    /// own has ended. So it is the guest's alone, until this loss ends or any key enters that epoch.
+    pub(crate) fn clear(&mut self, caller: LinkKey, network: NetworkId, mark: Mark) {
+        let loss = self.get(network).loss;
+        self.clearance = loss.map(|loss| Clearance { caller: (caller, network), loss, mark });
+    }
+
     /// Nothing may be said that rests on `mark`, until [`Self::sync`] has succeeded.
     ///
     /// No network gives way to a new one. Its mark would be lost, and a caller could then reset it.
@@ -109,7 +135,6 @@ impl Marks {
             )));
         }
         marks.insert(0, (network, mark));
-        self.time.note(network, mark.voted_until());
         Ok(())
     }
 
@@ -141,10 +166,8 @@ impl Marks {
         if !self.may_accept_loss(network) {
             return Err(io::Error::other("it still has its mark"));
         }
-        self.left_out.write(&LeftOut {
-            voted_until: Some(self.time.get(network).unwrap_or_default()),
-            ..left_out.clone()
-        })
+        self.left_out
+            .write(&LeftOut { trail: Some((network, self.time.get(network))), ..left_out.clone() })
     }
 
     pub(crate) fn left_out(&self, network: NetworkId) -> io::Result<Option<LeftOut>> {
@@ -168,19 +191,17 @@ impl Marks {
         Ok(())
     }
 
-    /// Notes that such a vote is synced. An acceptance can outlast its epoch, and only that vote
-    /// shows that it has ended (S14).
+    /// Notes that a vote for an ordinary block is synced. An acceptance can outlast its epoch, and only
+    /// such a vote shows that it has ended (S16).
     ///
-    /// The record names no network. So the others' marks must be beyond it too, unless this one `is_named`.
-    pub(crate) fn on_ordinary_vote(&mut self, network: NetworkId, epoch: Epoch, is_named: bool) {
-        if self.voted_in.replace(epoch) == Some(epoch) {
-            return;
-        }
-        // This shows a later acceptance that the network has gone on after its last loss block.
-        self.time.note_exactly(network, self.get(network).voted_until());
-        if let Ok(Some(record)) = self.left_out.read()
+    /// An earlier release's record names no network, so the others' marks must be beyond that too.
+    pub(crate) fn on_ordinary_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Pledge) {
+        self.time.note(network, epoch, vote);
+        if self.voted_in.replace(epoch) != Some(epoch)
+            && let Ok(Some(record)) = self.left_out.read()
             && record.epoch < epoch
-            && (is_named || Some(record.epoch) < self.synced.lowest_epoch())
+            && (record.trail.is_some_and(|(it, _)| it == network)
+                || Some(record.epoch) < self.synced.lowest_epoch())
             && let Err(error) = self.left_out.remove()
         {
             tracing::warn!(%error, "cannot remove the record of a loss whose epoch has ended");

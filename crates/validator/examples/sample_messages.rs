@@ -113,6 +113,7 @@ impl Story {
             leader_round_trip_us: Some(90_000),
             asks_for_closing: true,
         };
+        let trail = ordering::Trail { voted_until: START, bypasses: Vec::new() };
         let messages = [
             Ordering::Proposal(Proposal { ticket: Some(proposal.signature), ..proposal.clone() }),
             Ordering::Vote(self.signed(vote)),
@@ -124,7 +125,7 @@ impl Story {
             Ordering::Statement { statement, own },
             Ordering::Ping(START),
             Ordering::Pong(pong.clone()),
-            Ordering::PongAfterLoss(pong, START),
+            Ordering::PongAfterLoss(pong, trail),
             Ordering::Fetch(Fetch { height: block.height, digest: block.digest, above: Height(0) }),
             Ordering::Blocks(vec![self.block.clone()]),
             Ordering::Rival(rival),

@@ -329,8 +329,8 @@ pub struct Restored {
     pub roll_call: SignerSet,
     /// Whether it has.
     pub has_accepted_loss: bool,
-    /// If that awaits its loss block, the latest timestamp that its signer had voted for, or zero (S14).
-    pub voted_until: Option<Timestamp>,
+    /// That acceptance, if it awaits its loss block (S14).
+    pub acceptance: Option<tidewater_ordering::Acceptance>,
     /// The height up to which the ledger has executed.
     pub executed_height: Height,
     /// The timestamp of the block at that height.

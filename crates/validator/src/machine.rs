@@ -86,6 +86,14 @@ pub struct Status {
 }
 
 impl Status {
+    /// What the driver must keep of this validator's acceptance of a loss (S16).
+    pub fn ending_of_acceptance(&self) -> Option<tidewater_ordering::Ending> {
+        let is_refuted = self.ordering.ending == Some(tidewater_ordering::Ending::Refutation);
+        self.ordering.ending.filter(|_| !is_refuted || self.readiness.is_caught_up())
+    }
+}
+
+impl Status {
     /// C12: whether a validator that was told to stop would spare nobody a delay by staying. So many
     /// transfers are `waiting` for their receipts here.
     pub fn may_stop(&self, waiting: usize) -> bool {

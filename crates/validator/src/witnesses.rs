@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewater_protocol::{Committee, Uptime, ValidatorIndex};
 
 /// For how long an answer counts, from when it was asked for.
-const ANSWER_LIFETIME: Duration = Duration::from_secs(6);
+const ANSWER_LIFETIME: Duration = tidewater_ordering::LONGEST_LEASE;
 /// The least time between two questions, however many readers wait.
 const QUESTION_GAP: Duration = Duration::from_millis(200);
 

@@ -1,6 +1,8 @@
 //! What must hold in every state, and what the search must come upon in some.
 
 use stateright::{Expectation, Property};
+use tidewater_ordering::{Ground, Pledge, Timeout, Trail};
+use tidewater_protocol::{Epoch, Timestamp};
 
 use crate::block::Block;
 use crate::world::{Validator, World};
@@ -16,6 +18,25 @@ pub fn all() -> Vec<Property<Search>> {
         }),
         Property::always("nobody votes twice for one rank", |_, world: &World| {
             !world.honest.iter().any(has_voted_twice)
+        }),
+        // S15. No traitor's word is needed for the first, and liars are too few to break the second.
+        Property::always(
+            "f+1 have passed over each block that a final one replaces",
+            |search, world| {
+                !is_plain(search)
+                    || !holds_for_final(search, world, |last, certified| {
+                        let is_replaced =
+                            |it: &&Block| it.round() < last.round() && !last.extends(**it);
+                        certified
+                            .iter()
+                            .filter(is_replaced)
+                            .any(|&it| count_passing_over(world, it) < 2)
+                    })
+            },
+        ),
+        Property::always("nobody passes over a block that has its own commit", |search, world| {
+            !is_plain(search)
+                || !holds_for_final(search, world, |last, _| count_passing_over(world, last) > 0)
         }),
         Property::sometimes("commit after a handover", |search, world| {
             holds_for_final(search, world, |last, _| {
@@ -62,6 +83,27 @@ fn holds_for_final(
         |block: &Block| bounds.flaw == Some(Flaw::ForgiveOldRounds) || !has_two_faults(block);
     let covered = world.committed(bounds.flaw).filter(is_covered);
     covered.is_some_and(|last| test(last, &world.certified(bounds.flaw)))
+}
+
+/// The other searches differ only in what a validator forgets, and its signer's trail outlasts that.
+fn is_plain(Search(bounds): &Search) -> bool {
+    bounds.faults == Faults::Traitor && bounds.flaw.is_none()
+}
+
+/// How many honest validators' trails would keep a loss block from extending `block`.
+fn count_passing_over(world: &World, block: Block) -> usize {
+    let passes_over = |validator: &&Validator| {
+        let (mut trail, mut votes) = (Trail::default(), Vec::from_iter(validator.votes.iter()));
+        votes.sort_by_key(|it| it.rank());
+        for voted in votes.into_iter().filter(|it| it.parent().vote().next_round() != it.round()) {
+            let parent = voted.parent();
+            let timeout = Timeout { round: voted.round() - 1, highest: parent.rank() };
+            let ground = Ground::Recovery { parent: parent.vote(), timeout };
+            trail.note(Epoch(0), Pledge::Vote(voted.vote(), parent.digest(), ground));
+        }
+        trail.passes_over(block.rank(), Epoch(0), Timestamp(0))
+    };
+    world.honest.iter().filter(passes_over).count()
 }
 
 fn has_voted_twice(Validator { votes, .. }: &Validator) -> bool {

@@ -47,6 +47,23 @@ fn s14_a_power_cut_during_the_recovery_costs_only_time() {
 }
 
 #[test]
+fn s16_a_member_that_misses_the_loss_block_waits_for_no_member_that_is_down() {
+    // It has answered the roll call by then, and the loss block comes after 13 s.
+    for at_s in [11.7, 12.0] {
+        let crash = |who, at_s: f64, for_s| {
+            format!("[[fault]]\nkind = 'crash'\nwho = [{who}]\nat_s = {at_s}\nfor_s = {for_s}\n")
+        };
+        let plan = loss("[1, 2, 3]", 10) + &crash(3, at_s, 6) + &crash(0, at_s + 5.5, 25);
+        assert_holds(4, &plan, 1);
+    }
+}
+
+#[test]
+fn s16_a_second_loss_gets_a_block_of_its_own() {
+    assert_holds(4, &(loss("[1, 2, 3]", 10) + &loss("[1, 2, 3]", 22)), 2);
+}
+
+#[test]
 fn s14_one_members_acceptance_brings_no_loss_block_about() {
     assert_holds(4, &loss("[2]", 10), 0);
 }

@@ -100,8 +100,9 @@ impl Backend for NodeBackend {
     /// Nobody answers a former member, and an idle client may know no other way to the present ones.
     async fn confirm_handovers(&self) -> Result<(), Unavailable> {
         let seat = self.0.seat();
-        let may_tell =
-            seat.has_retired(seat.keys.link_key()) || self.0.queries.wait_for_witnesses().await;
+        let is_exempt =
+            seat.has_retired(seat.keys.link_key()) && !self.0.links.has_undone_handovers();
+        let may_tell = is_exempt || self.0.queries.wait_for_witnesses().await;
         may_tell.then_some(()).ok_or(Unavailable::Behind)
     }
 

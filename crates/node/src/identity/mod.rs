@@ -8,16 +8,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_ordering::Mark;
+use tidewater_ordering::{Acceptance, Ending, Trail};
 use tidewater_protocol::{
-    Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, Timestamp,
-    ValidatorIndex,
+    Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
 };
 use tidewater_replica::Undone;
-use tidewater_setup::{
-    Custody, FileError, InFile, Keyring, NodeConfig, SetupError, ValidatorKeys, parse_file,
-};
-use tidewater_signer::{Caller, Request};
+use tidewater_setup::{Custody, FileError, InFile, Keyring, NodeConfig, ValidatorKeys, parse_file};
+use tidewater_signer::Caller;
 use tidewater_storage::Store;
 use tidewater_storage::disk::Objects;
 
@@ -33,9 +30,10 @@ pub(crate) struct Identity {
     pub(crate) founders: Arc<Committee>,
     pub(crate) keyring: Keyring,
     loss: Option<AcceptedLoss>,
-    /// While that awaits its loss block, the latest timestamp that the signer had voted for (S14).
-    /// Only the signer can tell that it has not ended long ago.
-    voted_until: Mutex<Option<Timestamp>>,
+    /// Where the signer's votes had led by then (S14). Only the signer can tell that it has not ended long ago.
+    trail: Option<Trail>,
+    /// What ends it. See [`AcceptedLoss::note_of`].
+    note: Mutex<String>,
     data: PathBuf,
 }
 
@@ -47,10 +45,8 @@ pub(crate) struct Recalled {
     is_damaged: bool,
     /// Whether the signer has none. It drops its record once it has voted as usual in a later epoch.
     is_over: bool,
-    /// See [`Identity::voted_until`].
-    voted_until: Option<Timestamp>,
-    /// The signer's mark, if it has a record.
-    mark: Option<Mark>,
+    /// See [`Identity::trail`].
+    trail: Option<Trail>,
 }
 
 /// This validator's place in one epoch.
@@ -66,8 +62,8 @@ pub(crate) struct Seat {
     pub(crate) loss: Option<AcceptedLoss>,
     /// Whom that leaves out.
     left_out: SignerSet,
-    /// See [`Identity::voted_until`].
-    pub(crate) voted_until: Option<Timestamp>,
+    /// That loss, while it awaits its loss block (S14).
+    pub(crate) acceptance: Option<Acceptance>,
     /// The handover of a later epoch in which it has left members out, as after a restore.
     pub(crate) later_loss: Option<Digest>,
 }
@@ -98,8 +94,8 @@ impl Identity {
 
         let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
         let loss = AcceptedLoss::read(&config.data);
-        let (voted_until, data) = (Mutex::default(), config.data.clone());
-        Ok((Self { genesis, founders, keyring, loss, voted_until, data }, opening))
+        let (note, data) = (AcceptedLoss::read_note(&config.data).into(), config.data.clone());
+        Ok((Self { genesis, founders, keyring, loss, trail: None, note, data }, opening))
     }
 
     /// Gives a folder that is about to be rebuilt the loss that its archive knows of.
@@ -127,21 +123,11 @@ impl Identity {
     ) -> Result<(Recalled, Option<LateRecall>), NodeError> {
         self.take_up_loss(config, store, archive)?;
         let seat = self.seat_of(store);
-        let is_damaged = match AcceptedLoss::recall_with_time(custody, &seat) {
+        let is_damaged = match AcceptedLoss::recall_with_trail(custody, &seat) {
             Ok(recalled) => {
-                let (is_over, (loss, voted_until)) = (recalled.is_none(), recalled.unzip());
-                let (network, voted_until) = (self.founders.network(), voted_until.flatten());
-                let ask = || {
-                    custody
-                        .call(network, &seat.keys, &Request::Status)?
-                        .into_mark()
-                        .map_err(SetupError::Signer)
-                };
-                let mark = (!is_over).then(ask).transpose()?;
-                return Ok((
-                    Recalled { is_over, loss, is_damaged: false, voted_until, mark },
-                    None,
-                ));
+                let (is_over, (loss, trail)) = (recalled.is_none(), recalled.unzip());
+                let trail = trail.flatten();
+                return Ok((Recalled { is_over, loss, is_damaged: false, trail }, None));
             }
             Err(error) => matches!(error, NodeError::DamagedLossRecord),
         };
@@ -151,8 +137,7 @@ impl Identity {
         let archived = is_due.then(|| AcceptedLoss::archived(self, archive)).flatten();
         let archived = archived.filter(|it| it.holds_in(&seat));
         let late = LateRecall::new(seat, archived.clone().or(self.loss.clone()));
-        let recalled =
-            Recalled { loss: archived, is_damaged, is_over: false, voted_until: None, mark: None };
+        let recalled = Recalled { loss: archived, is_damaged, is_over: false, trail: None };
         Ok((recalled, (!is_damaged).then_some(late)))
     }
 
@@ -177,19 +162,14 @@ impl Identity {
         if let Some((signers, own)) = recalled.loss.as_ref().zip(self.loss.as_ref())
             && signers.is_older_than(own, &self.seat_of(store).epochs)
         {
-            (recalled.loss, recalled.voted_until) = (None, None);
+            (recalled.loss, recalled.trail) = (None, None);
         }
         if let Some(loss) = recalled.loss.filter(|it| self.loss.as_ref() != Some(it)) {
             self.check_folder(&loss, config, store, archive)?;
             loss.write(&config.data)?;
             self.loss = Some(loss);
         }
-        let epochs = self.seat_of(store).epochs;
-        let is_open = |it: &AcceptedLoss| !it.has_ended_in(&self.data);
-        *self.voted_until.lock() = (recalled.voted_until)
-            .or(recalled.is_damaged.then_some(Timestamp(0)))
-            .filter(|_| self.loss.as_ref().is_some_and(is_open));
-        recalled.mark.iter().try_for_each(|mark| self.on_handovers(&epochs, mark))?;
+        self.trail = recalled.trail.or(recalled.is_damaged.then(Trail::default));
         // The records that are left may all be those of an earlier loss.
         if recalled.is_damaged
             && !self.seat_of(store).committee.configuration().rules().losses_end_epochs
@@ -199,17 +179,14 @@ impl Identity {
         Ok(())
     }
 
-    /// Ends the acceptance if it has had its loss block. Call it before anything is signed in a new epoch.
-    pub(crate) fn on_handovers(&self, epochs: &Epochs, mark: &Mark) -> Result<(), FileError> {
-        let open = self.loss.as_ref().zip(*self.voted_until.lock());
-        let has_ended = open.is_some_and(|(it, until)| it.has_had_loss_block(epochs, mark, until));
-        if has_ended { self.end_acceptance() } else { Ok(()) }
-    }
-
-    /// No loss block is due for it any more, also after a restart.
-    pub(crate) fn end_acceptance(&self) -> Result<(), FileError> {
-        let was_open = self.voted_until.lock().take().is_some();
-        self.loss.iter().filter(|_| was_open).try_for_each(|it| it.note_end(&self.data))
+    /// Keeps what ends the acceptance, also for a restart. Nothing replaces an end that has come.
+    pub(crate) fn note_ending(&self, ending: Ending) -> Result<(), FileError> {
+        let (Some(loss), mut note) = (&self.loss, self.note.lock()) else { return Ok(()) };
+        if [ending, Ending::Refutation].iter().any(|&it| loss.note_of(it) == *note) {
+            return Ok(());
+        }
+        *note = loss.note_of(ending);
+        AcceptedLoss::write_note(&note, &self.data)
     }
 
     fn seat_of(&self, store: &Store) -> Seat {
@@ -257,11 +234,14 @@ impl Identity {
         let caller = Custody::caller(committee.network(), &keys);
         let later_loss = self.loss.as_ref().and_then(|it| it.handover_beyond(&epochs));
         let (loss, left_out) = Default::default();
-        let has_block = self.loss.as_ref().is_some_and(|it| it.has_loss_block(&epochs));
-        let voted_until = self.voted_until.lock().filter(|_| has_block);
+        let is_open = |it: &&AcceptedLoss| {
+            it.has_loss_block(&epochs) && !it.has_ended(&self.note.lock(), &epochs)
+        };
+        let acceptance = (self.trail.clone().zip(self.loss.as_ref().filter(is_open)))
+            .map(|(trail, it)| Acceptance { trail, is_counted: it.is_counted_in(&epochs) });
         let seat =
-            Seat { me, caller, epochs, committee, keys, loss, left_out, voted_until, later_loss };
-        let holds = |it: &AcceptedLoss| it.holds_in(&seat) || voted_until.is_some();
+            Seat { me, caller, epochs, committee, keys, loss, left_out, acceptance, later_loss };
+        let holds = |it: &AcceptedLoss| it.holds_in(&seat) || seat.acceptance.is_some();
         let loss = self.loss.clone().filter(holds);
         let left_out = loss.as_ref().map(|it| it.left_out_of(&seat.epochs)).unwrap_or_default();
         Seat { loss, left_out, ..seat }

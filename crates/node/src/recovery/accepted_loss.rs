@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
-use tidewater_ordering::Mark;
+use tidewater_ordering::{Ending, Trail};
 use tidewater_protocol::{
     Configuration, Digest, Epoch, Epochs, Handover, Rank, SignerSet, Timestamp,
 };
@@ -23,7 +23,7 @@ use crate::identity::{Identity, Seat};
 use crate::{Custody, FileError, NodeConfig, NodeError};
 
 const FILE: &str = "accepted-loss";
-/// It has the hash of the record that has ended.
+/// It has the hash of a record, and of what ends that.
 const END_FILE: &str = "accepted-loss-ended";
 /// Room for a third of the largest committee.
 const MOST_BYTES: u64 = 64 << 10;
@@ -237,7 +237,7 @@ impl AcceptedLoss {
             drop_id: self.drop_id,
             acceptance: self.acceptance,
             lineage: self.lineage.clone(),
-            voted_until: None,
+            trail: None,
         });
         custody.call(seat.committee.network(), &seat.keys, &request)?;
         Ok(())
@@ -245,14 +245,14 @@ impl AcceptedLoss {
 
     /// The signer's copy.
     pub(crate) fn recall(custody: &Custody, seat: &Seat) -> Result<Option<Self>, NodeError> {
-        Ok(Self::recall_with_time(custody, seat)?.map(|(loss, _)| loss))
+        Ok(Self::recall_with_trail(custody, seat)?.map(|(loss, _)| loss))
     }
 
-    /// With the latest timestamp that the signer had voted for, unless an earlier release wrote it.
-    pub(crate) fn recall_with_time(
+    /// With where the signer's votes had led, unless an earlier release wrote it.
+    pub(crate) fn recall_with_trail(
         custody: &Custody,
         seat: &Seat,
-    ) -> Result<Option<(Self, Option<Timestamp>)>, NodeError> {
+    ) -> Result<Option<(Self, Option<Trail>)>, NodeError> {
         Ok(match custody.call(seat.committee.network(), &seat.keys, &Request::LeftOut)? {
             Reply::LeftOut(Some(LeftOut {
                 handover,
@@ -260,11 +260,11 @@ impl AcceptedLoss {
                 drop_id,
                 acceptance,
                 lineage,
-                voted_until,
+                trail,
                 ..
             })) => Some((
                 Self { handover, left_out: members, drop_id, acceptance, lineage },
-                voted_until,
+                trail.map(|(_, it)| it),
             )),
             Reply::DamagedLeftOut => return Err(NodeError::DamagedLossRecord),
             _ => None,
@@ -295,7 +295,7 @@ impl AcceptedLoss {
     }
 
     /// Whether a loss has been counted since its epoch began, be that this one or an earlier one.
-    fn is_counted_in(&self, epochs: &Epochs) -> bool {
+    pub(crate) fn is_counted_in(&self, epochs: &Epochs) -> bool {
         let newest = epochs.newest().configuration().accepted_losses();
         self.place_in(epochs).is_some_and(|(it, _)| it.accepted_losses() < newest)
     }
@@ -305,39 +305,30 @@ impl AcceptedLoss {
         self.place_in(epochs).is_some_and(|(it, _)| it.rules().losses_end_epochs)
     }
 
-    /// Whether a loss block has ended an epoch in which `mark` has pledged since this acceptance. Its
-    /// roll call was complete then. A handover that a backup has brought follows no such pledge.
-    ///
-    /// An earlier loss's block may be the last that was kept. The signer had then `voted_until` beyond
-    /// it, and it is dated before the acceptance. One wrong clock or signer gives only one of those signs.
-    pub(crate) fn has_had_loss_block(
-        &self,
-        epochs: &Epochs,
-        mark: &Mark,
-        voted_until: Timestamp,
-    ) -> bool {
-        let Some((accepted_in, later)) = self.place_in(epochs) else { return false };
-        let before = std::iter::once(accepted_in).chain(later.iter().map(|it| &it.configuration));
-        let ends_it = |(next, former): (&&Handover, &Configuration)| {
-            next.epoch == mark.epoch.next()
-                && next.configuration.accepted_losses() > former.accepted_losses()
-                && (voted_until <= next.last.timestamp || self.precedes(next.last.date()))
-        };
-        mark.loss.is_none()
-            && !mark.is_blank_since(mark.anchor)
-            && later.iter().zip(before).any(ends_it)
+    /// What the data folder keeps of an [`Ending`]. It fits no other record.
+    pub(crate) fn note_of(&self, ending: Ending) -> String {
+        Digest::of(END_FILE, &(self, ending)).to_string()
     }
 
-    /// Notes that it needs no loss block any more. The signer learns that only with a later vote.
-    pub(crate) fn note_end(&self, data: &Path) -> Result<(), FileError> {
+    /// S16: whether `note` names an ending that has come.
+    pub(crate) fn has_ended(&self, note: &str, epochs: &Epochs) -> bool {
+        let Some((accepted_in, later)) = self.place_in(epochs) else { return false };
+        let before = std::iter::once(accepted_in).chain(later.iter().map(|it| &it.configuration));
+        let losses = (later.iter().zip(before))
+            .filter(|(next, it)| next.configuration.accepted_losses() > it.accepted_losses())
+            .map(|(next, _)| Ending::LossBlockOf(Epoch(next.epoch.0 - 1)));
+        losses.chain([Ending::Refutation]).any(|it| self.note_of(it) == note)
+    }
+
+    /// The signer learns of an end only with a later vote.
+    pub(crate) fn write_note(note: &str, data: &Path) -> Result<(), FileError> {
         let path = data.join(END_FILE);
-        write_file(&path, Digest::of(END_FILE, self).to_string())?;
+        write_file(&path, note)?;
         create_folder(data).in_file(&path)
     }
 
-    pub(crate) fn has_ended_in(&self, data: &Path) -> bool {
-        fs::read_to_string(data.join(END_FILE))
-            .is_ok_and(|it| it == Digest::of(END_FILE, self).to_string())
+    pub(crate) fn read_note(data: &Path) -> String {
+        fs::read_to_string(data.join(END_FILE)).unwrap_or_default()
     }
 
     /// Those whom it leaves out, by their places in the newest committee. No member changes its name.

@@ -56,7 +56,7 @@ impl Machines {
             handover_hashes,
             roll_call: seat.roll_call(),
             has_accepted_loss: seat.loss.is_some(),
-            voted_until: seat.voted_until,
+            acceptance: seat.acceptance.clone(),
             ..restored
         };
         let link_key = Arc::new(seat.keys.declaring_key());
@@ -193,12 +193,8 @@ impl<'a> Core<'a> {
     fn enter_epoch(&mut self, carryover: Carryover) -> Result<(), Stop> {
         let (parts, began) = (self.parts, Instant::now());
         parts.queries.reader.await_ledger().then_some(()).ok_or(Stop::Asked)?;
-        self.note_refutation(&self.machine.status());
+        self.note_ending(&self.machine.status());
         let restored = parts.executor.lock().enter_epoch(carryover)?;
-        if let Contact::Present(mark) | Contact::Away(mark) = &self.machines.signer {
-            let ended = parts.identity.on_handovers(&parts.queries.reader.epochs(), mark);
-            ended.unwrap_or_else(warn_of_unnoted_end);
-        }
         let old = std::mem::replace(&mut self.seat, parts.enter_epoch().map_err(Stop::Failed)?);
         // The signer is called anew with new keys. Until it answers, a first vote would be lost (S10).
         if let Contact::Present(mark) = self.machines.signer
@@ -382,13 +378,10 @@ impl<'a> Core<'a> {
         self.parts.clock.timekeeper().on_committed(block);
     }
 
-    /// S14: a quorum has gone on without accepting the loss.
-    fn note_refutation(&self, status: &Status) {
-        if self.seat.voted_until.is_some()
-            && status.ordering.is_loss_refuted
-            && status.readiness.is_caught_up()
-        {
-            self.parts.identity.end_acceptance().unwrap_or_else(warn_of_unnoted_end);
+    /// S16.
+    fn note_ending(&self, status: &Status) {
+        if let Some(ending) = status.ending_of_acceptance() {
+            self.parts.identity.note_ending(ending).unwrap_or_else(warn_of_unnoted_end);
         }
     }
 
@@ -407,7 +400,7 @@ impl<'a> Core<'a> {
 
     fn publish(&mut self, now: Uptime) {
         let status = self.machine.status();
-        self.note_refutation(&status);
+        self.note_ending(&status);
         let (round, leader) = (status.ordering.round, status.ordering.leader);
         if let Some(new) =
             leader.filter(|_| leader != self.progress.borrow().status.ordering.leader)

@@ -11,7 +11,7 @@ use tidewater_protocol::{
 use super::{Ordering, own_claim};
 use crate::blocks::BatchKey;
 use crate::job::Finding;
-use crate::{Action, DoubleProposal, Message, Outcome, Pong, Proposal, SyncInfo, Unsigned};
+use crate::{Action, DoubleProposal, Message, Outcome, Pong, Proposal, SyncInfo, Trail, Unsigned};
 
 impl Ordering {
     /// Takes a message that is known to come from `from`.
@@ -241,18 +241,21 @@ impl Ordering {
             leader_round_trip_us: self.view.leader_round_trip().and_then(microseconds),
             asks_for_closing: self.timeouts.has_anyone_given_up(),
         };
-        let answer = match self.view.claim_of_lost_time() {
+        let answer = match self.view.claim_after_loss() {
             Some(claim) => Message::PongAfterLoss(pong, claim),
             None => Message::Pong(pong),
         };
         self.out.send(Recipients::One(from), answer);
     }
 
-    fn on_pong(&mut self, from: ValidatorIndex, pong: Pong, claim: Option<Timestamp>) {
+    fn on_pong(&mut self, from: ValidatorIndex, pong: Pong, claim: Option<Trail>) {
         if !self.view.peers.on_pong(from, &pong, self.view.now) {
             return;
         }
         self.view.acceptances.on_pong(from, claim);
+        if self.view.acceptances.withdraw_if_answered(&self.view.committee) {
+            self.roll_call.call_off();
+        }
         if pong.asks_for_closing && pong.sync_info.round() == self.view.round {
             self.proposer.ask_for_closing();
         }

@@ -93,7 +93,7 @@ impl Ordering {
             timing: Timing::new(config, &committee),
             peers: Peers::new(&committee, now),
             suspects: Bans::new(BAN),
-            acceptances: Acceptances::new(restored.acceptance),
+            acceptances: Acceptances::new(&restored),
             committee,
         };
         let mut votes = VoteCollector::new(&view.committee);
@@ -219,7 +219,7 @@ impl Ordering {
             has_forgotten: self.view.safety.has_forgotten(),
             awaited: self.roll_call.awaited(&self.view).collect(),
             awaits_only_blocks: self.roll_call.have_all_answered(),
-            is_loss_refuted: self.view.is_loss_refuted(),
+            ending: self.view.ending_of_acceptance(),
             failed_rounds: self.failed_rounds,
             waiting_certificates: self.pool.bundles.waiting_count(self.blocks.chain()),
             quorum_round_trip: self.quorum_round_trip(),

@@ -38,7 +38,7 @@ impl Ordering {
         let is_waiting = self.handshake.is_some() || view.safety.has_forgotten();
         let interval = if is_waiting { RESEND } else { view.peers.interval() };
         let has_pinged = view.peers.ping(view.clocks, interval, &mut self.out);
-        let is_informed = self.roll_call.awaited(view).next().is_none();
+        let is_informed = self.roll_call.is_over(view);
         let ended = self.handshake.take_if(|it| is_informed && it.is_complete(view));
         let has_woken = ended.is_some();
         if has_pinged || has_woken || !view.timing.is_quorum_in_reach() {
@@ -48,6 +48,9 @@ impl Ordering {
             Some(handshake) if handshake.is_needless(view) => view.safety.go_on(),
             Some(_) => view.safety.wake(),
             None => {}
+        }
+        if has_woken {
+            view.note_shown_blocks(self.blocks.chain());
         }
         let is_fenced = view.safety.fence().is_some_and(|fence| view.round <= fence);
         if (has_pinged || has_woken) && is_fenced && view.safety.has_forgotten() {
@@ -157,12 +160,13 @@ impl Ordering {
         }
         election.stand(&mut self.blocks, &self.pool, view, out);
         election.announce(view, out);
-        if let Some(candidate) = election.take_favourite(&mut self.blocks, view)
-            && let Some(record) = self.view.safety.vote_for_candidate(&candidate, self.view.now)
+        if let Some((candidate, parent)) = election.take_favourite(&mut self.blocks, view)
+            && let Some(record) =
+                self.view.safety.vote_for_candidate(&candidate, parent, self.view.now)
         {
             return self.on_voted_unslotted(&candidate.block, record);
         }
-        election.check(&self.votes, &self.pool, &self.view, out);
+        election.check(&self.votes, &self.pool, self.blocks.chain(), &self.view, out);
     }
 
     /// Votes for the leader's blocks, one after another, without waiting for their QCs.

@@ -128,9 +128,10 @@ impl Mark {
         self.reach.round == Self::ACCEPTED && self.rules == Rules::default()
     }
 
-    /// The timestamp of the block that was last voted for in its epoch, or zero.
+    /// The timestamp of the block that was last voted for in its epoch, unless that marks a loss. Or zero.
     pub fn voted_until(&self) -> Timestamp {
-        self.rules.last_vote().map(|it| it.timestamp).unwrap_or_default()
+        let ordinary = self.rules.last_vote().filter(|it| !it.marks_loss());
+        ordinary.map(|it| it.timestamp).unwrap_or_default()
     }
 
     /// What is left of it if it may be old. Even then, the epochs before its own have ended.

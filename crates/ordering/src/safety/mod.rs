@@ -7,6 +7,7 @@
 mod mark;
 mod memory;
 mod rules;
+mod trail;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tidewater_protocol::{
 pub use mark::{Anchor, Mark, MarkEntry, Pledge};
 pub use memory::Past;
 pub use rules::{Ground, Rules, Unsafe};
+pub use trail::{Bypass, Trail};
 
 use crate::{Proposal, Reach, SyncInfo, Timeout, TimeoutCertificate};
 
@@ -209,17 +211,20 @@ impl Safety {
         self.vote_on(ground, block, now)
     }
 
-    /// Votes for a candidate in an election, on the strength of its own proofs.
+    /// Votes for a candidate in an election, on the strength of its own proofs. Its `parent` is their
+    /// highest block, unless a loss block passes over that (S15). A report of it then counts as the parent's.
     pub fn vote_for_candidate(
         &mut self,
         candidate: &Verified<Proposal>,
+        parent: Vote,
         now: Uptime,
     ) -> Option<VotingRecord> {
         let tc = candidate.sync_info.timed_out.as_ref()?;
-        let ground = Ground::Recovery {
-            parent: candidate.sync_info.certified_vote(&self.committee),
-            timeout: Timeout { round: tc.round, highest: tc.highest() },
-        };
+        let certified = candidate.sync_info.certified_vote(&self.committee);
+        let passes_over =
+            candidate.block.header().marks_loss() && !certified.marks_loss() && parent != certified;
+        let highest = if passes_over { parent.block.rank() } else { tc.highest() };
+        let ground = Ground::Recovery { parent, timeout: Timeout { round: tc.round, highest } };
         self.vote_on(ground, &candidate.block, now)
     }
 

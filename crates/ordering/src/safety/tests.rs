@@ -132,7 +132,14 @@ fn s1_a_candidate_extends_a_block_as_high_as_any_that_its_tc_reports() {
         let proposal = Proposal::new(block.into(), sync_info.into(), &*key, &script.keys.committee);
         let candidate = Verified::assume(proposal);
         assert_eq!(
-            script.safety.vote_for_candidate(&candidate, START_UPTIME).is_some(),
+            script
+                .safety
+                .vote_for_candidate(
+                    &candidate,
+                    candidate.sync_info.certified_vote(&script.safety.committee),
+                    START_UPTIME
+                )
+                .is_some(),
             gets_a_vote
         );
     }

@@ -3,19 +3,24 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ordering::Message;
-use tidewater_protocol::{Block, Timestamp};
+use tidewater_ordering::{Acceptance, Bypass, Ending, LONGEST_LEASE, Message, Trail};
+use tidewater_protocol::{Block, Epoch, Height, Parameters, Rank, Timestamp, ValidatorIndex};
 
 use crate::network::{Network, ms};
 
 const HOUR: Duration = Duration::from_secs(3_600);
+
+fn trail_until(voted_until: Timestamp) -> Trail {
+    Trail { voted_until, ..Trail::default() }
+}
 
 /// Restarts these members with an acceptance, each with how far its signer had voted.
 fn accept(network: &mut Network, acceptors: &[(u16, Timestamp)]) {
     acceptors.iter().for_each(|&(index, _)| network.crash(index));
     network.run(ms(100));
     for &(index, voted_until) in acceptors {
-        network.node_mut(index).acceptance = Some(voted_until);
+        network.node_mut(index).acceptance =
+            Some(Acceptance { trail: trail_until(voted_until), is_counted: false });
         network.start(index);
     }
 }
@@ -49,12 +54,13 @@ fn s14_the_first_block_is_empty_and_beyond_every_deadline_and_no_batch_follows()
 }
 
 #[test]
-fn s14_it_is_beyond_what_f_plus_one_signers_have_voted_for_and_no_further() {
+fn s14_it_is_beyond_what_f_plus_one_signers_have_voted_for_and_no_lone_claim_moves_it_by_over_a_day()
+ {
     let mut network = Network::local(4);
     let times = [0, 0, 1, 900].map(|hours| network.now + hours * HOUR);
     accept(&mut network, &Vec::from_iter((0..).zip(times)));
     let timestamp = wait_for_loss_block(&mut network).timestamp();
-    let deadline = network.keys.committee.latest_deadline(times[2]);
+    let deadline = times[2] + ms(Parameters::LONGEST_DEADLINE_AHEAD_MS);
     assert!((deadline..deadline + ms(20_000)).contains(&timestamp));
 }
 
@@ -64,7 +70,7 @@ fn s14_liars_that_claim_a_loss_bring_no_loss_block_about() {
     let claim = network.now + HOUR;
     network.meddle(move |letter| {
         if let (0..2, Message::Pong(pong)) = (letter.from, &letter.message) {
-            letter.message = Message::PongAfterLoss(pong.clone(), claim);
+            letter.message = Message::PongAfterLoss(pong.clone(), trail_until(claim));
         }
     });
     for _ in 0..2 {
@@ -100,4 +106,77 @@ fn s14_an_acceptor_votes_for_no_ordinary_block_while_liars_deny_the_loss() {
     let batches = network.load(&[3], ms(2_000));
     wait_for_loss_block(&mut network);
     assert!(!batches.iter().any(|it| network.is_ordered(it)));
+}
+
+#[test]
+fn s14_one_signer_that_has_kept_its_time_is_enough() {
+    let mut network = Network::local(4);
+    let ahead = network.now + HOUR;
+    accept(
+        &mut network,
+        &Vec::from_iter((0..).zip([ahead, Timestamp(0), Timestamp(0), Timestamp(0)])),
+    );
+    assert!(wait_for_loss_block(&mut network).timestamp() > ahead);
+}
+
+/// Restarts all but `absent` with these trails, and with a roll call.
+fn accept_with(network: &mut Network, absent: &[u16], trail_of: impl Fn(u16) -> Trail) {
+    network.running().into_iter().for_each(|index| network.crash(index));
+    network.heal();
+    network.run(ms(100));
+    let present = Vec::from_iter(network.everyone().into_iter().filter(|it| !absent.contains(it)));
+    for &index in &present {
+        let node = network.node_mut(index);
+        node.acceptance = Some(Acceptance { trail: trail_of(index), is_counted: false });
+        node.roll_call =
+            present.iter().filter(|&&it| it != index).map(|&it| ValidatorIndex(it)).collect();
+        network.start(index);
+        network.node_mut(index).machine.as_mut().unwrap().set_held(Height(u64::MAX));
+    }
+}
+
+#[test]
+fn s15_a_certified_block_is_undone_only_if_f_plus_one_have_passed_over_it() {
+    for count in 0..=4 {
+        let mut network = Network::local(4);
+        network.run(ms(2_000));
+        network.order_within(ms(1_000), 0);
+        network.run(ms(50));
+        let (kept, timestamp) = (network.log.last().unwrap().reference().rank(), network.now);
+        network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
+        let batch = network.offer(0);
+        network.run(ms(300));
+        let certified = network.sync_info(0).certified_rank();
+        assert!(certified > kept && !network.is_ordered(&batch));
+
+        let bypass =
+            Bypass { epoch: Epoch(0), round: certified.round + 3, timestamp, parent: kept };
+        let bypasses = |index| Vec::from_iter((index < count).then_some(bypass));
+        accept_with(&mut network, &[], |it| Trail { bypasses: bypasses(it), ..Trail::default() });
+        let block = wait_for_loss_block(&mut network);
+        let parent: Rank = if count < 2 { certified } else { kept };
+        assert_eq!((block.height(), network.is_ordered(&batch)), (parent.height.next(), count < 2));
+    }
+}
+
+#[test]
+fn s11_nothing_is_signed_while_a_member_that_is_left_out_may_give_receipts() {
+    for (absent, waits) in [(&[][..], false), (&[0], true)] {
+        let mut network = Network::local(4);
+        accept_with(&mut network, absent, |_| Trail::default());
+        let lease = LONGEST_LEASE + 3 * network.keys.committee.parameters().max_clock_skew();
+        let wait = network.within(ms(20_000), |network| loss_block(network).is_some());
+        assert_eq!(wait > lease, waits);
+    }
+}
+
+#[test]
+fn s16_a_loss_block_that_was_kept_ends_no_later_acceptance_whatever_the_clocks_and_signers_say() {
+    let mut network = Network::local(4);
+    for ending in [Some(Ending::LossBlockOf(Epoch(0))), None] {
+        accept_with(&mut network, &[], |_| Trail::default());
+        network.within(ms(10_000), Network::have_all_rejoined);
+        assert!(loss_block(&network).is_some());
+        assert!((0..4).all(|index| network.machine(index).status().ending == ending));
+    }
 }

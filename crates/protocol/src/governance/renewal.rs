@@ -1,4 +1,4 @@
-//! An amendment or a move takes effect only on fresh declarations (G16, G17).
+//! An amendment, a move or a new key takes effect only on fresh declarations (G16, G17).
 //!
 //! It may wait for days, and a member that has declared may fail or be stopped meanwhile. So when
 //! nothing else stands in its way, old declarations lapse, and every validator declares once more.
@@ -42,10 +42,14 @@ impl Governance {
     /// When a change was declared, if that can lapse. A validator that is stolen or lost is better
     /// replaced by one that has failed.
     fn lapsing_since(&self, change: &PendingKeyChange) -> Option<Timestamp> {
-        let is_plain_move = !change.is_in_place && !change.is_stolen_or_lost;
+        let rules = self.configuration.rules();
+        let present = self.configuration.member(change.member.governance_key);
+        // A signer that is restored meanwhile may lose a key that is in place.
+        let is_new_key = present.is_some_and(|it| it.public_key != change.member.public_key);
+        let can_fail = !change.is_in_place || (is_new_key && rules.fresh_keys);
         change
             .ready_since
-            .filter(|_| is_plain_move && self.configuration.rules().fresh_declarations)
+            .filter(|_| can_fail && !change.is_stolen_or_lost && rules.fresh_declarations)
     }
 
     /// Whether a change is ready in a block dated `now`.
@@ -53,7 +57,7 @@ impl Governance {
         change.is_ready() && !self.lapsing_since(change).is_some_and(|it| self.is_old(it, now))
     }
 
-    /// Whether a move may be declared anew. That begins just before the interval of G11 ends, or a
+    /// Whether a change may be declared anew. That begins just before the interval of G11 ends, or a
     /// liar's change could take every handover first.
     pub(super) fn may_renew(&self, change: &PendingKeyChange, now: Timestamp) -> bool {
         let opens_at = self.key_changes_due_at() - self.gathering_time();
@@ -61,7 +65,7 @@ impl Governance {
         opens_at <= now && self.lapsing_since(change).is_some_and(is_stale)
     }
 
-    /// What the new machine of a move has to declare once more, after a block dated `now`.
+    /// What the validator with the new keys has to declare once more, after a block dated `now`.
     pub fn renewal_due(
         &self,
         link_key: LinkKey,

@@ -96,6 +96,9 @@ fn check_ranges(
 }
 
 impl Parameters {
+    /// The most that an amendment may make [`Self::max_deadline_ahead_ms`].
+    pub const LONGEST_DEADLINE_AHEAD_MS: u64 = 600_000;
+
     /// The cores that the operator's guide asks for.
     pub const USUAL_CORES: f64 = 4.0;
 
@@ -323,7 +326,11 @@ impl Parameters {
     /// The part of that which depends on nothing else.
     pub(crate) fn check_fixed_ranges(&self) -> Result<(), String> {
         check_ranges([
-            ("max_deadline_ahead_ms", self.max_deadline_ahead_ms.into(), 10_000..=600_000),
+            (
+                "max_deadline_ahead_ms",
+                self.max_deadline_ahead_ms.into(),
+                10_000..=Self::LONGEST_DEADLINE_AHEAD_MS,
+            ),
             ("max_clock_skew_ms", self.max_clock_skew_ms.into(), 250..=5_000),
             ("max_batch_lifetime_ms", self.max_batch_lifetime_ms.into(), 10_000..=300_000),
             ("max_batch_bytes", self.max_batch_bytes.into(), 1 << 16..=2 << 20),

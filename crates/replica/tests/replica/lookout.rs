@@ -259,3 +259,17 @@ fn a3_a_start_that_has_waited_in_vain_is_repeated_once_the_archive_reads_and_els
         assert!(if fails_reads || hangs { seconds <= 10 } else { seconds >= 299 }, "{seconds}");
     }
 }
+
+/// The release of protocol version 5 wrote no date into its record of a loss.
+#[test]
+fn h12_a_record_without_a_date_lets_a_folder_take_up_what_has_gone_on_since() {
+    let history = History::new();
+    let (handover, until) =
+        (history.network.committee.genesis_hash(), tidewater_protocol::Timestamp::NEVER);
+    let undone = Undone { handover, until, kept: None };
+    let mut rig = start(voter(&history, 3), &stopped_after_a_vote(&history), Some(undone));
+    let restart = seconds_to_restart(&mut rig);
+    tidewater_testkit::expect_failure("tally-1", "it passes its archive over", || {
+        assert!(restart.is_some(), "it passes its archive over");
+    });
+}

@@ -1,14 +1,14 @@
 use std::fs::{self, File};
 
 use tempfile::TempDir;
-use tidewater_ordering::{Ground, MarkEntry, Pledge, Timeout};
+use tidewater_ordering::{Ground, MarkEntry, Past, Pledge, Timeout};
 use tidewater_protocol::{
-    BlockDigest, BlockRef, Digest, Epoch, Height, LinkKey, Rank, Round, Vote,
+    BlockDigest, BlockRef, Digest, Epoch, Height, LinkKey, Rank, Round, ValidatorIndex, Vote,
 };
 use tidewater_testkit::TestNetwork;
 
 use super::*;
-use crate::{Desk, Request};
+use crate::{Acceptance, Desk, Lineage, Request};
 
 fn network() -> NetworkId {
     TestNetwork::new(1).committee.network()
@@ -229,13 +229,13 @@ fn s14_an_abandoned_networks_mark_keeps_no_record_of_a_loss() {
             drop_id: None,
             acceptance: None,
             lineage: None,
-            voted_until: None,
+            trail: None,
         };
         marks.leave_out(network(), &record).unwrap();
         let (mut desk, caller) = desk_of(&folder, marks);
         desk.network = is_named.then(network);
         vote_in_epoch_1(&desk, caller, Timestamp(1));
-        assert_eq!(desk.marks.lock().left_out(network()).unwrap().is_none(), is_named);
+        assert_eq!(desk.marks.lock().left_out(network()).unwrap(), None);
     }
 }
 
@@ -243,8 +243,73 @@ fn s14_an_abandoned_networks_mark_keeps_no_record_of_a_loss() {
 fn s14_the_time_of_an_epochs_first_vote_is_noted_however_small_its_step() {
     let (folder, loss_block) = (Folder::new(), Timestamp(5_000_000));
     let mut marks = folder.open();
-    marks.time.note(network(), loss_block);
+    marks.time.raise(network(), loss_block);
     let (desk, caller) = desk_of(&folder, marks);
     vote_in_epoch_1(&desk, caller, Timestamp(loss_block.0 + 1));
-    assert!(TimeFile::of(folder.0.path()).get(network()) > Some(loss_block));
+    assert!(TimeFile::of(folder.0.path()).get(network()).voted_until > loss_block);
+}
+
+/// A member's new machine is a guest, and shares the signer with the present one.
+#[test]
+fn s9_a_guests_entry_does_not_end_the_epoch_of_a_member_with_the_same_signer() {
+    for does_member_return in [true, false] {
+        let folder = Folder::new();
+        let mut marks = folder.open();
+        marks.give_up().unwrap();
+        let ((desk, member), guest) = (desk_of(&folder, marks), LinkKey([5; 32]));
+        desk.keys.write().add(guest, Some([6; 32])).unwrap();
+        let ask = |caller, request| {
+            desk.answer(caller, network(), &[request]).unwrap().remove(0).into_mark().unwrap()
+        };
+        let known_loss = ask(guest, Request::Status).loss;
+        let current = MarkEntry { known_loss, is_current: true, ..MarkEntry::default() };
+        let guests = MarkEntry { epoch: Epoch(1), ..current };
+        assert_eq!(ask(guest, Request::Enter(guests.into())).past_in(Epoch(1)), Past::default());
+        assert_eq!(ask(member, Request::Status).past_in(Epoch(0)), Past::Unknown);
+        if does_member_return {
+            let renewed = ask(member, Request::Enter(current.into()));
+            assert_eq!(renewed.past_in(Epoch(0)), Past::default());
+            assert_eq!(ask(guest, Request::Status), renewed);
+        }
+        vote_in_epoch_1(&desk, guest, Timestamp(1));
+        assert_eq!(ask(member, Request::Status).past_in(Epoch(0)), Past::Ended);
+        assert_eq!(ask(member, Request::Status), ask(guest, Request::Status));
+    }
+}
+
+#[test]
+fn s15_the_trail_outlasts_the_mark_and_fits_a_record_however_many_elections_there_were() {
+    let (folder, root) = (Folder::new(), Vote::root(&TestNetwork::new(1).committee));
+    let at = |round, height| Vote {
+        block: BlockRef { round: Round(round), height: Height(height), ..root.block },
+        ..root
+    };
+    let mut marks = folder.open();
+    for round in 2..200 {
+        let (parent, vote) = (at(round - 1, 10 * round), at(round, 10 * round + 1));
+        let timeout = Timeout { round: parent.block.round, highest: parent.block.rank() };
+        let vote = Pledge::Vote(vote, root.block.digest, Ground::Recovery { parent, timeout });
+        marks.on_ordinary_vote(network(), Epoch(0), vote);
+    }
+    drop(marks);
+    folder.put(&[]);
+    let mut marks = folder.open();
+    let acceptance = Acceptance { id: 1, kept: Default::default() };
+    let lineage =
+        Lineage { accepted_at: Timestamp(1), is_first: false, ancestors: vec![acceptance; 16] };
+    let record = LeftOut {
+        epoch: Epoch(0),
+        handover: Digest([7; 32]),
+        members: (0..333).map(|it| ValidatorIndex(3 * it)).collect(),
+        drop_id: Some(1),
+        acceptance: Some(acceptance),
+        lineage: Some(lineage),
+        trail: None,
+    };
+    marks.leave_out(network(), &record).unwrap();
+    let (_, trail) = marks.left_out(network()).unwrap().unwrap().trail.unwrap();
+    let passes_over =
+        |round, height| trail.passes_over(at(round, height).block.rank(), Epoch(0), Timestamp(0));
+    assert!((1..199).all(|round| passes_over(round, 10 * round + 11)));
+    assert!(!passes_over(1, 20) && !passes_over(190, 1_910) && !passes_over(199, 5_000));
 }

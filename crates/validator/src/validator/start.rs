@@ -107,7 +107,7 @@ impl Validator {
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
         self.joiner.early_end = restored.early_end;
-        self.joiner.is_after_loss = restored.voted_until.is_some();
+        self.joiner.is_after_loss = restored.acceptance.is_some();
         self.joiner.least_lag = restored.carryover.least_lag;
         if restored.has_just_joined {
             self.joiner.on_joined(self.now);
@@ -171,6 +171,6 @@ fn for_ordering(restored: &Restored, committee: &Committee) -> ordering::Restore
         deposed_at: restored.carryover.deposed_at.clone(),
         incumbent: restored.carryover.incumbent,
         roll_call: restored.roll_call.clone(),
-        acceptance: restored.voted_until,
+        acceptance: restored.acceptance.clone(),
     }
 }

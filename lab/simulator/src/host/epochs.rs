@@ -14,7 +14,7 @@ use tidewater_validator::{
     Action, Event, HandoverMessage, Input, Message, Restored, Validator, Write,
 };
 
-use super::signer::Acceptance;
+use super::signer::HostSigner;
 use crate::event::HostId;
 use crate::roster::{Roster, number_of};
 use crate::scenario::Step;
@@ -50,16 +50,11 @@ impl Seat {
     }
 
     /// Tells a validator of its operator's acceptance, if that still awaits its loss block.
-    pub fn with_acceptance(&self, restored: Restored, acceptance: Option<Acceptance>) -> Restored {
+    pub fn with_acceptance(&self, restored: Restored, signer: &HostSigner) -> Restored {
         let (committee, me) = (&self.roster.committee, self.kit.signer.index());
-        match acceptance.filter(|it| it.losses >= committee.configuration().accepted_losses()) {
-            Some(Acceptance { voted_until, .. }) => {
-                let roll_call = committee.members().filter(|&it| it != me).collect();
-                let voted_until = Some(voted_until);
-                Restored { roll_call, has_accepted_loss: true, voted_until, ..restored }
-            }
-            None => restored,
-        }
+        let Some(acceptance) = signer.acceptance(&self.epochs) else { return restored };
+        let roll_call = committee.members().filter(|&it| it != me).collect();
+        Restored { roll_call, has_accepted_loss: true, acceptance: Some(acceptance), ..restored }
     }
 
     pub fn validator(

@@ -1,27 +1,29 @@
 //! A host's signer, on a machine of its own, beside the truth that its mark must tell (S8, S9).
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use tidewater_ordering::Reach;
-use tidewater_protocol::{Committee, Epoch, Signature, Signer, Timestamp};
-use tidewater_validator::{Mark, Unsigned};
+use tidewater_ordering::{Acceptance, Ending, Reach, Trail};
+use tidewater_protocol::{Committee, Epoch, Epochs, Signature, Signer, Timestamp};
+use tidewater_validator::{Mark, Status, Unsigned};
 
 /// Within one data centre, and with the time to sign.
 const ROUND_TRIP: Duration = Duration::from_micros(500);
 
 /// A loss that a host's operator has accepted (S14).
-#[derive(Clone, Copy)]
-pub struct Acceptance {
-    /// How many losses had been counted then. It holds until there is one more.
-    pub losses: u64,
-    /// The timestamp of the signer's last vote.
-    pub voted_until: Timestamp,
+struct Accepted {
+    /// In which epoch, and how many losses had been counted by then.
+    epoch: Epoch,
+    losses: u64,
+    trail: Trail,
+    /// A validator keeps this in its data folder.
+    ending: Option<Ending>,
 }
 
 #[derive(Default)]
 pub struct HostSigner {
-    acceptance: Cell<Option<Acceptance>>,
+    accepted: RefCell<Option<Accepted>>,
+    trail: RefCell<Trail>,
     mark: Cell<Mark>,
     /// The furthest that it has signed. No fault makes the simulator forget it.
     signed: Cell<(Epoch, Reach)>,
@@ -37,15 +39,35 @@ impl HostSigner {
         self.mark.set(mark);
     }
 
-    pub fn acceptance(&self) -> Option<Acceptance> {
-        self.acceptance.get()
+    /// Its operator's acceptance, unless that has ended (S16).
+    pub fn acceptance(&self, epochs: &Epochs) -> Option<Acceptance> {
+        let accepted = self.accepted.borrow();
+        let Accepted { epoch, losses, trail, ending } = accepted.as_ref()?;
+        let losses_in = |epoch| Some(epochs.committee(epoch)?.configuration().accepted_losses());
+        let has_ended = match *ending {
+            Some(Ending::LossBlockOf(epoch)) => losses_in(epoch.next()) > losses_in(epoch),
+            ending => ending.is_some(),
+        };
+        let newest = epochs.newest();
+        let is_counted = newest.epoch() > *epoch && losses_in(newest.epoch()) > Some(*losses);
+        (!has_ended).then(|| Acceptance { trail: trail.clone(), is_counted })
+    }
+
+    /// Takes what its validator has learned of the acceptance.
+    pub fn note_ending(&self, status: impl FnOnce() -> Status) {
+        let mut accepted = self.accepted.borrow_mut();
+        let open = accepted.as_mut().filter(|it| it.ending != Some(Ending::Refutation));
+        open.into_iter().zip(std::iter::once_with(status)).for_each(|(accepted, status)| {
+            accepted.ending = status.ending_of_acceptance().or(accepted.ending);
+        });
     }
 
     /// Leaves a mark that says that nothing was signed. `newest` is the network's committee.
     pub fn accept_loss(&self, newest: &Committee) {
-        let losses = newest.configuration().accepted_losses();
-        let voted_until = self.mark.take().voted_until();
-        self.acceptance.set(Some(Acceptance { losses, voted_until }));
+        let (epoch, losses) = (newest.epoch(), newest.configuration().accepted_losses());
+        let trail = self.trail.borrow().clone();
+        self.mark.take();
+        self.accepted.replace(Some(Accepted { epoch, losses, trail, ending: None }));
     }
 
     /// When the answer to a request comes.
@@ -63,6 +85,12 @@ impl HostSigner {
     ) -> Result<Vec<Signature>, String> {
         let (mut mark, signed) = (self.mark(), self.signed.get());
         let signatures = unsigned.sign(&mut mark, key, committee);
+        if let (Unsigned::MarkEntry(entry, _), false) = (unsigned, signatures.is_empty()) {
+            entry
+                .pledge
+                .into_iter()
+                .for_each(|it| _ = self.trail.borrow_mut().note(entry.epoch, it));
+        }
         let is_new = self.mark.replace(mark).loss.is_some() && mark.loss.is_none();
         if is_new && (mark.epoch, mark.reach) < signed {
             return Err(format!("made the new mark {mark:?}, and has signed {signed:?}"));

@@ -199,7 +199,10 @@ fn g14_an_epoch_that_lowers_the_limit_on_deadlines_lasts_until_all_are_within_it
     it.all_ready();
     it.change_keys(0, 1).unwrap();
     it.ready_with_new_keys(0, 1);
-    it.wait(79_990);
+    it.wait(79_000);
+    let declared_at = it.now_ms;
+    it.declare_again();
+    it.wait(declared_at + 990 - it.now_ms);
     assert_eq!((it.amend(&RAISE), it.epoch()), (Err(Unworkable), 1));
     it.wait(10);
     assert_eq!((it.amend(&RAISE), it.epoch()), (Ok(()), 2));

@@ -81,8 +81,10 @@ fn key_changes_end_an_epoch_together_and_at_most_once_in_an_interval() {
     }
     it.change_keys(3, 1).unwrap();
     it.wait(KEY_CHANGE_INTERVAL_MS - 100);
+    it.declare_again();
     assert_eq!(it.epoch(), 1);
-    it.wait(100);
+    // Those declarations wait a few seconds for the last.
+    it.wait(7_000);
     let members = it.books.ledger.head_handover().unwrap().configuration.validators;
     assert_eq!(
         members.iter().map(|member| it.network.identify(member).1).collect::<Vec<_>>(),

@@ -129,7 +129,7 @@ fn g17_new_keys_in_place_are_not_seated_on_a_declaration_from_long_ago() {
     assert_eq!(it.epoch(), 1);
     it.wait(it.state().configuration().parameters.key_change_interval_ms.into());
     let is_seated = it.state().configuration().validators.contains(&it.member(1, 1));
-    tidewater_testkit::expect_failure("warden-5", "is seated", || {
-        assert!(!is_seated, "it is seated")
-    });
+    assert!(!is_seated, "it is seated");
+    it.declare_again();
+    assert!(it.state().configuration().validators.contains(&it.member(1, 1)));
 }

@@ -296,10 +296,7 @@ fn h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out() {
         testnet.start(index, Hooks::default());
     }
     testnet.wait_for_handover(0, 1);
-    expect_failure("salvage-11", "it hands out the lost handover", || {
-        let code = get(testnet.configs[4].api.listen, "/v1/handovers").0;
-        assert_ne!(code, 200, "it hands out the lost handover");
-    });
+    wait_until("it withholds it", || get(testnet.configs[4].api.listen, "/v1/handovers").0 == 503);
 }
 
 #[test]

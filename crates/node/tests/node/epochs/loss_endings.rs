@@ -1,8 +1,8 @@
 //! Which loss block ends an acceptance, and which orders outlive it (S14).
 
 use std::fs;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use tidewater_api::Reason;
@@ -10,7 +10,6 @@ use tidewater_node::{Hooks, accept_loss, accept_loss_without};
 use tidewater_ordering::Message::Proposal;
 use tidewater_ordering::VotingRecord;
 use tidewater_protocol::{Now, Parameters, Timestamp, Transfer, TransferOrder, Uptime, codec};
-use tidewater_testkit::expect_failure;
 use tidewater_validator::{Action, Input, Machine, Message, Status};
 
 use super::loss_blocks::{accept_at_all, amend, back_up_homes, stop_all};
@@ -68,9 +67,17 @@ fn accept_without_member_0(testnet: &Testnet, index: usize) {
     accept_loss_without(&testnet.configs[index], testnet.genesis.hash(), &absent).unwrap();
 }
 
+/// A member can be ready before it has ever voted, and its signer then knows no time.
+fn all_have_voted() -> Testnet {
+    let testnet = Testnet::running(4);
+    let has_voted = |index| testnet.mark_path(index).with_file_name("signer.time").exists();
+    wait_until("all have voted", || (0..4).all(has_voted));
+    testnet
+}
+
 /// Members 1 to 3 accept a loss, and crash when they have executed its block, which has no handover yet.
 fn crashed_after_a_loss_block() -> Testnet {
-    let (mut testnet, signed) = (Testnet::running(4), Arc::<AtomicU8>::default());
+    let (mut testnet, signed) = (all_have_voted(), Arc::<AtomicU8>::default());
     stop_all(&mut testnet);
     for index in OTHERS {
         accept_without_member_0(&testnet, index);
@@ -98,7 +105,9 @@ fn holds_soon(mut holds: impl FnMut() -> bool) -> bool {
 }
 
 fn assert_ready_soon(testnet: &Testnet, index: usize) {
-    assert!(holds_soon(|| testnet.admin(index, "/ready").0 == 200), "the quorum stands still");
+    let is_ready = holds_soon(|| testnet.admin(index, "/ready").0 == 200);
+    let state = |it| (testnet.admin(it, "/ready").1, testnet.metric(it, "tidewater_epoch"));
+    assert!(is_ready, "the quorum stands still: {:?}", OTHERS.map(state));
 }
 
 /// An order that has been executed, and whose deadline is that far ahead of the ledger's time.
@@ -111,6 +120,15 @@ fn executed(testnet: &Testnet, ahead: Duration) -> Transfer {
 
 #[test]
 fn s14_a_kept_block_of_an_earlier_loss_ends_no_acceptance() {
+    assert_that_a_kept_block_ends_no_acceptance(false);
+}
+
+#[test]
+fn s16_a_kept_block_ends_no_acceptance_although_the_signers_have_lost_its_time() {
+    assert_that_a_kept_block_ends_no_acceptance(true);
+}
+
+fn assert_that_a_kept_block_ends_no_acceptance(is_time_lost: bool) {
     let mut testnet = crashed_after_a_loss_block();
     let restore = back_up_homes(&testnet, &OTHERS);
     OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
@@ -122,6 +140,9 @@ fn s14_a_kept_block_of_an_earlier_loss_ends_no_acceptance() {
     // The handover is made again only when every mark has a pledge.
     let pledged = Arc::<AtomicU8>::default();
     for index in OTHERS {
+        if is_time_lost {
+            fs::remove_file(testnet.mark_path(index).with_file_name("signer.time")).unwrap();
+        }
         accept_without_member_0(&testnet, index);
         let pledged = pledged.clone();
         let does = move |action: &Action| {
@@ -141,31 +162,34 @@ fn s14_a_kept_block_of_an_earlier_loss_ends_no_acceptance() {
 
 #[test]
 fn s14_a_member_that_missed_the_loss_block_waits_for_no_member_that_is_down() {
-    let mut testnet = Testnet::running(4);
+    let mut testnet = all_have_voted();
     stop_all(&mut testnet);
     accept_at_all(&testnet, testnet.genesis.hash());
     let does = |it: &Action| !matches!(it, Action::Persist(_) | Action::EnterEpoch(_));
     testnet.start(3, filtered(|_| true, does));
-    testnet.start_the_rest();
+    (0..3).for_each(|index| testnet.start(index, Hooks::default()));
     testnet.wait_for_handover(0, 1);
     testnet.nodes[3] = None;
     pay(&testnet, 0);
     testnet.nodes[0] = None;
     testnet.start(3, Hooks::default());
-    expect_failure("ebb-2", "the quorum stands still", || assert_ready_soon(&testnet, 3));
+    assert_ready_soon(&testnet, 3);
 }
 
 #[test]
 fn s14_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_its_block() {
     let mut testnet = crashed_after_a_loss_block();
     let restore = back_up_homes(&testnet, &[3]);
-    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
-    OTHERS.into_iter().for_each(|index| _ = testnet.wait_for_handover(index, 1));
-    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    // It signs the handover, and crashes before it has voted in the next epoch.
+    testnet.start(3, filtered(|_| true, |it| !matches!(it, Action::EnterEpoch(_))));
+    [1, 2].into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    [1, 2].into_iter().for_each(|index| _ = testnet.wait_for_handover(index, 1));
+    testnet.nodes[3] = None;
+    [1, 2].into_iter().for_each(|index| testnet.stop(index));
     restore();
     accept_without_member_0(&testnet, 3);
     OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
-    expect_failure("ebb-6", "the quorum stands still", || assert_ready_soon(&testnet, 3));
+    assert_ready_soon(&testnet, 3);
 }
 
 /// All are stopped, and only member 0 has a quorum's votes for the block with this order. A timeout can thwart that.
@@ -224,10 +248,8 @@ fn s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing() {
     }
     (0..4).for_each(|index| testnet.start(index, later()));
     pay(&testnet, 0);
-    expect_failure("ebb-3", "the expired order is paid", || {
-        let is_paid = holds_soon(|| has_receipt(&testnet, 0, &order));
-        assert!(!is_paid, "the expired order is paid");
-    });
+    let is_paid = holds_soon(|| has_receipt(&testnet, 0, &order));
+    assert!(!is_paid, "the expired order is paid");
 }
 
 /// Returns the ledger's time afterwards.
@@ -252,14 +274,12 @@ fn s14_an_order_under_a_lost_limit_on_deadlines_expires() {
     restore();
     (0..4).for_each(|index| fs::remove_file(testnet.mark_path(index)).unwrap());
     let time = recover(testnet);
-    expect_failure("ebb-4", "the undone order is live", || {
-        assert!(time > undone.id().deadline(), "the undone order is live");
-    });
+    assert!(time > undone.id().deadline(), "the undone order is live");
 }
 
 #[test]
 fn s14_an_order_that_was_dated_ahead_expires_although_the_signers_have_lost_its_time() {
-    let (mut testnet, lead) = (Testnet::running(4), Duration::from_secs(3_600));
+    let (mut testnet, lead) = (all_have_voted(), Duration::from_secs(3_600));
     stop_all(&mut testnet);
     let restore = back_up_homes(&testnet, &[0, 1, 2, 3]);
     (0..4).for_each(|index| testnet.start(index, ahead_by(lead)));
@@ -271,25 +291,21 @@ fn s14_an_order_that_was_dated_ahead_expires_although_the_signers_have_lost_its_
         fs::remove_file(mark.with_file_name("signer.time")).and(fs::remove_file(mark)).unwrap();
     }
     let time = recover(&mut testnet);
-    expect_failure("ebb-4", "the undone order is live", || {
-        assert!(time > undone.id().deadline(), "the undone order is live");
-    });
+    assert!(time > undone.id().deadline(), "the undone order is live");
 }
 
-/// Member 0's steady clock stands still, so the recovery takes less than its lease on any machine.
+/// On a slow machine the lease ends by itself. Ordering's scripts show the wait in virtual time.
 #[test]
 fn h11_a_member_that_has_just_been_cut_off_gives_no_void_receipt() {
-    let (mut testnet, cut_off_at) = (Testnet::running(4), Arc::<OnceLock<_>>::default());
+    let (mut testnet, is_cut_off) = (Testnet::running(4), Arc::<AtomicBool>::default());
     stop_all(&mut testnet);
     let restore = back_up_homes(&testnet, &OTHERS);
-    let (cut, clock) = (cut_off_at.clone(), Hooks::default().steady_clock);
-    let (frozen, true_clock) = (cut_off_at.clone(), clock.clone());
-    let steady_clock = Arc::new(move || frozen.get().copied().unwrap_or_else(|| true_clock()));
-    testnet.start(0, Hooks { steady_clock, ..filtered(move |_| cut.get().is_none(), |_| true) });
+    let cut = is_cut_off.clone();
+    testnet.start(0, filtered(move |_| !cut.load(Relaxed), |_| true));
     testnet.start_the_rest();
     let void = pay(&testnet, 0);
     wait_until("it gives the receipt", || has_receipt(&testnet, 0, &void));
-    cut_off_at.set(clock()).unwrap();
+    is_cut_off.store(true, Relaxed);
     OTHERS.into_iter().for_each(|index| testnet.stop(index));
     restore();
     for index in OTHERS {
@@ -298,7 +314,5 @@ fn h11_a_member_that_has_just_been_cut_off_gives_no_void_receipt() {
     }
     pay(&testnet, 1);
     let is_given = has_receipt(&testnet, 0, &void);
-    expect_failure("loss-4", "it gives a void receipt", || {
-        assert!(!is_given, "it gives a void receipt");
-    });
+    assert!(!is_given, "it gives a void receipt");
 }

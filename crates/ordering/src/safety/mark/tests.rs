@@ -94,21 +94,6 @@ fn s8_a_lost_mark_serves_only_a_validator_that_has_set_its_fence_since_this_very
     assert_eq!((renewed.loss, renewed.after(&commit_vote())), (None, Err(Unsafe::GivenUp)));
 }
 
-/// A member's new machine is a guest, and shares the signer with the present one.
-#[test]
-fn s9_a_guests_entry_does_not_end_the_epoch_of_a_member_with_the_same_signer() {
-    let guests = MarkEntry {
-        epoch: Epoch(1),
-        known_loss: Some(2),
-        is_current: true,
-        ..MarkEntry::default()
-    };
-    let mark = Mark::default().lost(2).after(&guests);
-    tidewater_testkit::expect_failure("warden-9", "cannot vote", || {
-        assert!(!mark.is_ok_and(|it| it.past_in(Epoch(0)) == Past::Ended), "it cannot vote");
-    });
-}
-
 /// A guest's entry can come late, from a twin or an image. It would end the member's votes.
 #[test]
 fn s9_only_a_lost_mark_enters_an_epoch_before_its_handover_and_only_the_next() {

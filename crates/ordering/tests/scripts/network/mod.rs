@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ordering::{
-    Config, DoubleVote, Message, Ordering, Past, Proposal, Restored, SyncInfo, VotingRecord,
+    Acceptance, Config, DoubleVote, Message, Ordering, Past, Proposal, Restored, SyncInfo,
+    VotingRecord,
 };
 use tidewater_protocol::{
-    BatchDigest, Block, Commit, Rank, Timestamp, ValidatorIndex, Verified, Vote,
+    BatchDigest, Block, Commit, Rank, SignerSet, Timestamp, ValidatorIndex, Verified, Vote,
 };
 use tidewater_scenario::Wan;
 use tidewater_testkit::{START, TestNetwork};
@@ -48,8 +49,10 @@ pub struct Node {
     pub disk: Disk,
     /// What its mark says at its next start. The default hides any loss of its disk from it.
     pub past: Past,
-    /// If it has accepted a loss, how far its signer had voted. This too counts from its next start.
-    pub acceptance: Option<Timestamp>,
+    /// If it has accepted a loss. This too counts from its next start.
+    pub acceptance: Option<Acceptance>,
+    /// Whom it then waits for.
+    pub roll_call: SignerSet,
     pub evidence: Vec<Verified<DoubleVote>>,
     /// Whom it has reported for a false signature.
     pub liars: Vec<u16>,
@@ -192,9 +195,18 @@ impl Network {
         let blocks = commits.iter().flat_map(|commit| commit.blocks.clone()).collect();
         let proof = commits.last().map(|it| it.proof.clone());
         let (past, incumbent) = (self.node(index).past, self.incumbent);
-        let acceptance = self.node(index).acceptance;
-        let restored =
-            Restored { records, blocks, proof, past, incumbent, acceptance, ..Restored::default() };
+        let Node { acceptance, roll_call, .. } = self.node(index);
+        let (acceptance, roll_call) = (acceptance.clone(), roll_call.clone());
+        let restored = Restored {
+            records,
+            blocks,
+            proof,
+            past,
+            incumbent,
+            acceptance,
+            roll_call,
+            ..Restored::default()
+        };
         let (committee, me) = (self.keys.committee.clone(), ValidatorIndex(index));
         let now = self.now - self.node(index).clock_lag;
         let machine = Ordering::new(
