@@ -60,6 +60,13 @@ pub const KEEPER_US_PER_TRANSFER: f64 = 0.15;
 /// To write chunks, make cuts and fill the archive. It was measured later than the rest, so only
 /// [starved](crate::Scenario::starved) scenarios pay it.
 pub const CHUNKER_US_PER_TRANSFER: f64 = 1.1;
+/// A restart with 4 million wallets, after a minute of the full load: until it votes, to load its ledger,
+/// and to read its write log and its state back. See `journal/voting-before-loading.md`.
+pub const OPEN_US: f64 = 2.5e5;
+pub const LOAD_US: f64 = 1e6;
+pub const FIRST_REVIEW_US: f64 = 3.5e5;
+/// For each transfer that it executes again: to read its batch back, and hash it.
+pub const READ_BACK_US_PER_TRANSFER: f64 = 1.3;
 /// For each transfer of a request.
 pub const API: Cost = cost(24.0, 2.0);
 /// For each transfer of a block.

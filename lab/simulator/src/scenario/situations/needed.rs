@@ -9,8 +9,6 @@ use crate::{Run, Scenario};
 
 /// With chunks, cuts and the archive, such a disk has room for about 60,000 transfers a second.
 const THIN_DISK_BYTES_PER_S: f64 = 200e6;
-/// What a start under load takes on shared hosts. See `journal/maintenance-on-hosts.md`.
-const START_CPU_US: f64 = 3e6;
 
 fn lasting(mut scenario: Scenario, warm_up_s: f64, seconds: f64, file: &str) -> Scenario {
     (scenario.workload.warm_up_s, scenario.workload.seconds) = (warm_up_s, seconds);
@@ -34,7 +32,7 @@ pub fn moving(scenario: Scenario) -> Scenario {
 }
 
 pub fn rolling(mut scenario: Scenario) -> Scenario {
-    scenario.hardware.start_cpu_us = START_CPU_US;
+    scenario.hardware.has_costly_starts = true;
     lasting(scenario, 5.0, 44.0, target!("rolling"))
 }
 
