@@ -28,7 +28,7 @@ impl Validator {
     ) -> Self {
         let mut chain = Chain::new(&restored);
         // S11: after an accepted loss, a block is written only once its batches have been seen.
-        if !restored.has_accepted_loss && restored.voted_until.is_none() {
+        if !restored.has_accepted_loss && restored.acceptance.is_none() {
             chain.set_aside_beyond(config.unexecuted_weight);
         }
         let (committed, executed) = (chain.committed().height, chain.executed());
