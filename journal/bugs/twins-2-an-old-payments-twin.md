@@ -4,7 +4,7 @@
 It gives a gateway two paid transactions without their UETRs, from a folder that has none of the old files. Both must stay `PDNG`.
 The second, which has a `TxId`, got `ACSC`. The test ended before it compared balances, so we do not know that money moved. None of its files was kept.
 
-**Cause.** Not known.
+**Cause.** Wrong machine code from OpenJDK 17: see [the last section](#the-cause). What follows is how we missed it.
 
 | guess | why not |
 |---|---|
@@ -23,7 +23,7 @@ We ran only the twins 431 times on four crowded cores, while one or two validato
 Rust, and so the connector and `pay-file`, and Python read earlier debits by the same count. None of them looks for twins.
 
 **What changed.** The SDK reads those debits twice: for their keys, and for the gateway's memos. In the failed test, the first reading had that debit. So the second is now given only if it has every key of the first, and otherwise the answer is `PDNG`.
-The gateway also checks that its books are open when it reads them, where it relied on the order of its calls. `earlierDebitsThatLackAKeyOfTheCopyAreNotGiven` failed before. Neither change explains the failure, so it stays on the list.
+The gateway also checks that its books are open when it reads them, where it relied on the order of its calls. `earlierDebitsThatLackAKeyOfTheCopyAreNotGiven` failed before. Neither change explained the failure.
 
 **If it comes again,** the test now shows the report's text. A test of the gateway that fails keeps its folder, with the network, the outboxes and the last report.
 
@@ -38,5 +38,35 @@ At 5c96ed50 three tests failed in one process of a full run: this one, and the t
 No shared state explains that. Our guess is wrong machine code from the compiler of OpenJDK 17.0.15, in `EarlierPayments.shelvesOfTwins` or `Precedent.isTwinOf`: the symptom is what either gives if it reads `isTxId` as false.
 We could not show it. A loop over `shelvesOfTwins` with changing inputs held in many processes, and so did eight runs of eleven of those classes with `RepeatsTest`.
 
-`shelvesOfTwins` now gives the same shelves without that flag or its stream. That is no proven fix, so the entry stays.
-Next, run the module in one process many times with `-XX:+StressIGVN` and `-XX:+LogCompilation`, and on a newer JDK.
+`shelvesOfTwins` now gives the same shelves without that flag or its stream. That was no fix.
+
+## The cause
+
+We ran the gateway's own classes, from the parsed message to `objectionTo`, in a loop without a network. Thousands of copies without a `TxId` came first, as in `BulkTest`, and then the six twins of `RepeatsTest`.
+The same two twins were missed in 41 of 60 processes, each within seconds, and with `-Xbatch` always in the same round. The earlier loop had held because it ran only the method that we suspected.
+
+| change, on two seeds that fail | result |
+|---|---|
+| The plainer `shelvesOfTwins`, or that method not compiled | missed |
+| No optimizing compiler, or no escape analysis, or no elimination of allocations | held |
+| Temurin 25 | held |
+| `Ids` not compiled | held |
+
+A log of the shelves then showed it: the earlier payment stood under `00fd1f9c49ff888a`, where its memo has `7efd1f9c49ff888a`. No flag was misread. **The first byte of the `TxId`'s hash had become 0.**
+`Ids.in` copies an array three times in a row: `Bytes.toArray`, `Arrays.copyOfRange` and `Bytes.of`. Once C2 of 17.0.15 has inlined all three into one method with `HexFormat`, it reads that byte as 0. The `EndToEndId`'s hash begins at byte 8, and so was spared.
+The method is large, so it is inlined whole only if its parts have not been compiled first. That is why it took a long process, and then lasted.
+
+| how `Bytes` copies, in a loop over `Ids.in` alone | wrong, of six sets of compiler options |
+|---|---|
+| `clone` | 4 |
+| `Arrays.copyOf` | 4 |
+| `ByteBuffer.put` | 4 |
+| Without the first copy, or without the last | 0 |
+| **A plain loop** | 0 |
+
+**Fix.** `Bytes.of` and `Bytes.toArray` copy by a plain loop, so no caller's copy can stand between two of the JDK's. That also covers `Memo.in` and `Memo.nameOf`, which cut a memo in the same way, and a bank's own code.
+The 60 processes all held with it. We have not traced the fault inside the compiler, so we cannot say which other shapes of code it could reach. A bank can rule those out with a newer JDK.
+
+**Test.** `CompiledMemosTest` starts a process that compiles at fixed counts. Without the fix it reads `0007070707070707`.
+
+**Cost.** Not timed. The arrays are mostly under 200 bytes.

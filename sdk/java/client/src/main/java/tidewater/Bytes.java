@@ -19,7 +19,7 @@ public final class Bytes {
   }
 
   public static Bytes of(byte[] array) {
-    return new Bytes(array.clone());
+    return new Bytes(copyOf(array));
   }
 
   public static Bytes fromHex(String hex) {
@@ -37,7 +37,19 @@ public final class Bytes {
   }
 
   public byte[] toArray() {
-    return array.clone();
+    return copyOf(array);
+  }
+
+  /**
+   * It must stay a loop. If a caller cuts a range from {@link #toArray} and gives it to {@link #of}, three of the JDK's
+   * own copies would follow each other. The optimizing compiler of OpenJDK 17 can then read the first byte as 0.
+   */
+  private static byte[] copyOf(byte[] array) {
+    byte[] copy = new byte[array.length];
+    for (int at = 0; at < array.length; at++) {
+      copy[at] = array[at];
+    }
+    return copy;
   }
 
   public int size() {
