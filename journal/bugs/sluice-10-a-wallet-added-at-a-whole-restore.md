@@ -6,6 +6,9 @@
 
 **Cause.** Nothing that is left shows how far the readers have come.
 
-**Open.** A survey up to the present would close it, but would also stop the feed for every new wallet that is funded while the connector is down.
+**Fix.** A new wallet of `--key` counts from the note that adds it, and the survey reaches up to there. No reader can be beyond that note. That replaces the reading of the trail.
+We thought of noticing a reader whose `after` this start has not given out. With two readers, the quicker hides the slower.
 
-**Test.** `a_wallet_that_is_added_at_a_restore_of_the_whole_machine_stops_the_feed`, which is marked.
+**Test.** `a_wallet_that_is_added_at_a_restore_of_the_whole_machine_stops_the_feed` has lost its mark.
+
+**Cost.** The feed also stops for a new wallet that was funded while the connector was down, although no reader has missed that. One call ends the stop. A wallet that is added before it is funded stops nothing.

@@ -23,3 +23,8 @@ Bookmarks thin out with age. So, by reading, a rewind can reach back beyond the 
 **Test.** `a_later_wallet_keeps_its_beginning_through_a_rewind_from_another_folder_or_after_a_restore`.
 
 **Cost.** The table `trail_ends` in place of the other, and a read and a write each second while the feed is stopped.
+
+## The remainder
+
+What the bank has acknowledged is now kept as a hole ([sluice-11](sluice-11-an-acknowledged-gap-is-filed.md)). So a rewind may take a wallet's beginning back, and still files none of those credits.
+`a_rewind_to_before_a_wallet_was_added_files_none_of_its_acknowledged_credits` sets the tables as such a rewind leaves them. It does not accept a loss.

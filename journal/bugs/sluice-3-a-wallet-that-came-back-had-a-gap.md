@@ -16,8 +16,17 @@
 
 The note was only in the database. If that was lost before the wallet came back, the gap was filed behind the readers, with no stop. The feed now notes each stretch just before it passes that without the wallet, in the database and in the file beside it. A start puts back what the database has not reached. A copy that files the wallet again surveys the stretch, or stops unasked if it lacks the wallet's key. A feed that reads the log notes nothing, and so no longer stops.
 
-**Not covered.** Earlier releases noted no gap. And `acknowledge` ends the stop, but leaves no hole (sluice-11): a feed that passes the stretch again files it. A wallet has one beginning, and holes would have to be kept like the wallets themselves.
-
-**Tests.** `a_wallet_that_comes_back_to_a_new_database_stops_the_feed`, `a_wallet_that_comes_back_stops_the_feed_only_if_it_has_moved_meanwhile`. `an_acknowledged_gap_is_never_filed` is marked for sluice-11.
+**Tests.** `a_wallet_that_comes_back_to_a_new_database_stops_the_feed`, `a_wallet_that_comes_back_stops_the_feed_only_if_it_has_moved_meanwhile`.
 
 **Cost.** With `--unwatch`, two more writes for each batch. Not timed.
+
+## A gap that an earlier release has left
+
+Those noted nothing. So a feed that may not read the log compares each own wallet's statements with what was filed before the upgrade, once, and stops for what is missing. A wallet that still has `--unwatch` is compared when it is back.
+To compare only counts would be quicker, but a row of the feed is no transfer of one account: there are notices, and exchanges in two currencies.
+
+The feed goes on meanwhile, since a long history takes minutes. A feed that has got a member's pass since its gap is not compared, since that would make every member read the whole log again.
+
+**Test.** `a_gap_that_an_earlier_release_has_left_stops_the_feed`.
+
+**Cost.** One reading of those statements, which begins anew if the connector is stopped before its end.

@@ -120,16 +120,17 @@ impl Watchlist {
             return Ok(self.watch(&wallets, from).await?);
         }
         self.check_readable(&new, &payer.client).await?;
-        self.note_call(new_call_id(), wallets, from, payer).await
+        Ok(self.note_call(new_call_id(), wallets, from, payer).await?.0)
     }
 
+    /// Gives the position from which they are watched, and that of the note.
     pub(crate) async fn note_call(
         &self,
         id: WalletId,
         mut wallets: Vec<WalletId>,
         from: Option<Position>,
         payer: &Payer,
-    ) -> Result<Position, CallError> {
+    ) -> Result<(Position, Position), CallError> {
         let (signers, mut error) = (payer.keepers(), CallError::NoKey);
         if signers.is_empty() {
             return Err(error);
@@ -141,7 +142,9 @@ impl Watchlist {
             let memo = identity.memo(call, signer);
             let noted = payer.note(signer, Reference(rand::random()), memo).await;
             error = match (noted.status, noted.reason.unwrap_or_default()) {
-                (Status::Applied, _) => return Ok(call.since),
+                (Status::Applied, _) => {
+                    return Ok((call.since, Position(noted.position.expect("it has a receipt"))));
+                }
                 (Status::Pending | Status::Expired, why) => return Err(CallError::Open(why)),
                 (_, why) => CallError::Refused(why),
             };

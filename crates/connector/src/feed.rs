@@ -9,6 +9,7 @@ use tidewater_client::{LogRecord, ReadError};
 use tidewater_protocol::{Outcome, Position};
 use tokio::sync::{Notify, mpsc};
 
+use crate::booked::Holes;
 use crate::condition::Condition;
 use crate::halts::Halt;
 use crate::movement::MovementRow;
@@ -185,10 +186,14 @@ impl Feed<'_> {
                 self.payer.client.add_holds(endings).await?;
                 continue;
             }
+            let positions = cursor.next_position..end.position;
+            let holes = Holes::among(&watched.booked, positions, &self.payer.client).await?;
             let records = reading.records.par_iter().with_min_len(RECORDS_FOR_A_CORE);
             let unfiled = records.filter(|it| it.position >= cursor.next_position);
             let rows_of = |it: &LogRecord| {
-                let is_watched = |wallet: &_| watched.includes(wallet, it.position);
+                let is_watched = |wallet: &_| {
+                    watched.includes(wallet, it.position) && !holes.has(wallet, it.position)
+                };
                 MovementRow::all_in(it, &committee, &directory, is_watched)
             };
             let entries: Vec<_> = unfiled.flat_map_iter(rows_of).map(Encoded::from).collect();

@@ -8,7 +8,7 @@ use tidewater_protocol::{Position, Timestamp, WalletId};
 
 use crate::calls::Call;
 use crate::database::{InTime, for_rows};
-use crate::{FeedError, Store};
+use crate::{FeedError, Store, Watchlist};
 
 /// Why the feed waits for the bank.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -32,6 +32,26 @@ pub enum Halt {
     Unproven,
 }
 
+impl Watchlist {
+    /// Ends the halt that has named this position, if there is one. That makes up for every lost call so
+    /// far that watched from there or later.
+    pub(crate) async fn acknowledge(
+        &self,
+        position: Position,
+        client: &Client,
+    ) -> Result<(), FeedError> {
+        match self.store.check_halt().await {
+            Err(FeedError::Halted(Halt::LostCall(it))) if it == position => {
+                self.store.acknowledge_lost_calls(position, client).await
+            }
+            Err(FeedError::Halted(Halt::Unproven)) if position.0 == 0 => {
+                self.acknowledge_unproven(client).await
+            }
+            other => other,
+        }
+    }
+}
+
 impl Store {
     /// Fails while the feed is halted. Another copy's sidecar may put a lost call back.
     pub(crate) async fn check_halt(&self) -> Result<(), FeedError> {
@@ -53,26 +73,17 @@ impl Store {
         self.write(update.bind(id.to_string()).bind(since.0.cast_signed())).await
     }
 
-    /// Ends the halt that has named this position, if there is one. That makes up for every lost call so
-    /// far that watched from there or later.
-    pub(crate) async fn acknowledge(
+    async fn acknowledge_lost_calls(
         &self,
         position: Position,
         client: &Client,
     ) -> Result<(), FeedError> {
-        let statement = match self.check_halt().await {
-            Err(FeedError::Halted(Halt::LostCall(it))) if it == position => query(
-                "UPDATE feed SET lost_from = NULL, acknowledged_from = $1, acknowledged_until = $2 \
-                WHERE lost_from = $1",
-            )
-            .bind(position.0.cast_signed())
-            .bind(client.confirmed_now().await?.0.cast_signed()),
-            Err(FeedError::Halted(Halt::Unproven)) if position.0 == 0 => {
-                query("DELETE FROM unproven")
-            }
-            other => return other,
-        };
-        Ok(self.write(statement).await?)
+        let update = query(
+            "UPDATE feed SET lost_from = NULL, acknowledged_from = $1, acknowledged_until = $2 \
+            WHERE lost_from = $1",
+        );
+        let now = client.confirmed_now().await?.0.cast_signed();
+        Ok(self.write(update.bind(position.0.cast_signed()).bind(now)).await?)
     }
 
     /// The position that was last acknowledged, and when.

@@ -6,6 +6,7 @@
 
 mod api;
 mod balances;
+mod booked;
 mod bookmarks;
 mod calls;
 mod carry_over;
@@ -28,6 +29,7 @@ mod lag;
 mod lockouts;
 mod memory;
 mod movement;
+mod old_gaps;
 mod old_keys;
 mod other_books;
 mod outgoing;

@@ -25,6 +25,9 @@ impl Watchlist {
             if let Err(error) = self.recheck_all(payer).await {
                 tracing::warn!(%error, "cannot compare the older movements with the log just now");
             }
+            if let Err(error) = self.find_old_gaps(payer).await {
+                tracing::warn!(%error, "cannot compare the older movements with the statements just now");
+            }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
@@ -59,7 +62,7 @@ impl Watchlist {
 }
 
 /// The positions at which watched wallets have movements.
-fn wanted(records: &[LogRecord], watched: &Known) -> BTreeSet<(Position, WalletId)> {
+pub(crate) fn wanted(records: &[LogRecord], watched: &Known) -> BTreeSet<(Position, WalletId)> {
     let applied = records.iter().filter(|it| it.outcome == Outcome::Applied);
     let sides = applied.flat_map(|it| {
         it.transfer.legs().flat_map(|leg| [(it.position, leg.from), (it.position, leg.to)])
@@ -96,7 +99,7 @@ impl Store {
         Ok((start < end).then_some(start..end))
     }
 
-    async fn filed(&self, positions: Range<Position>) -> sqlx::Result<Vec<Movement>> {
+    pub(crate) async fn filed(&self, positions: Range<Position>) -> sqlx::Result<Vec<Movement>> {
         let [after, last] =
             [positions.start, positions.end].map(|it| it.0.cast_signed() * NUMBERS_PER_POSITION);
         let select = query_scalar::<_, String>(

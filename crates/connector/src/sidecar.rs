@@ -11,7 +11,7 @@ use tidewater_protocol::{Position, WalletId};
 
 use crate::database::InTime;
 use crate::surveys::{Stretches, decode_stretches};
-use crate::{Store, bookmarks};
+use crate::{Store, booked, bookmarks};
 
 pub(crate) struct Sidecar {
     /// One under the database's name, and one under its place if it has moved.
@@ -128,6 +128,24 @@ impl Sidecar {
             rows.extend(select.bind(position.0.cast_signed()).fetch_all(file).await?);
         }
         decode_stretches(rows)
+    }
+
+    pub async fn booked(&self) -> sqlx::Result<Vec<booked::Row>> {
+        let mut rows = Vec::new();
+        for file in &self.files {
+            rows.extend(query_as::<_, booked::Row>(booked::SELECT).fetch_all(file).await?);
+        }
+        Ok(rows)
+    }
+
+    pub async fn add_booked(&self, rows: &[booked::Row]) -> sqlx::Result<()> {
+        for file in &self.files {
+            for (wallet, since, position, block, until) in rows {
+                let merge = query(booked::MERGE).bind(wallet).bind(since).bind(position);
+                merge.bind(block).bind(until).execute(file).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The lowest position at which the feed is known to have stood.

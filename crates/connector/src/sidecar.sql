@@ -21,3 +21,13 @@ CREATE TABLE IF NOT EXISTS log_access (only_row BIGINT PRIMARY KEY, is_allowed B
 
 -- The feed has passed positions in this stretch without the wallet, for `--unwatch`.
 CREATE TABLE IF NOT EXISTS left_out (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL, until BIGINT NOT NULL) WITHOUT ROWID;
+
+-- As in the database.
+CREATE TABLE IF NOT EXISTS booked (
+    wallet TEXT NOT NULL,
+    since BIGINT NOT NULL,
+    position BIGINT NOT NULL,
+    block BLOB NOT NULL,
+    until BIGINT NOT NULL,
+    PRIMARY KEY (wallet, since, position, block)
+) WITHOUT ROWID;

@@ -59,7 +59,7 @@ impl Watchlist {
     async fn watch_new(&self, standing: &Standing, payer: &Payer) -> Result<(), CallError> {
         // In this order, a copy that starts beside the first one sees the wallets of that.
         let has_run = self.store.has_run().await?;
-        let (cursor, known) = self.cursor().await?;
+        let (_, known) = self.cursor().await?;
         let new: HashSet<_> =
             standing.wallets.iter().copied().filter(|it| !known.has(it)).collect();
         let needs_note = has_run || known.wallets().next().is_some();
@@ -71,18 +71,17 @@ impl Watchlist {
         {
             return Err(denial);
         }
-        // Readers may be beyond a restored database. The survey must reach as far as they have.
-        let trail = self.sidecar.trail(cursor.rewound).await?.newest_first;
-        let read = trail.first().map_or(Position(0), |it| it.position).max(cursor.furthest());
-        let since = match needs_note {
+        let noted = match needs_note {
             true if payer.keepers().is_empty() => return Err(CallError::NoKeyForLine(example)),
             true => Some(self.note_call(standing.call, Vec::new(), None, payer).await?),
             false => None,
         };
-        // Another copy's readers may have passed `since` while the note was made.
-        let since = |wallet: &WalletId, reached: Position| {
-            let since = since.unwrap_or(reached).min(reached);
-            if payer.wallets.contains_key(wallet) { since.max(read) } else { since }
+        let since = |wallet: &WalletId, reached: Position| match noted {
+            // After a restore, readers may be anywhere before the note. The survey must reach as far.
+            Some((_, note)) if payer.wallets.contains_key(wallet) => note,
+            // Another copy's readers may have passed `since` while the note was made.
+            Some((since, _)) => since.min(reached),
+            None => reached,
         };
         self.store.watch(&new, true, since).await?;
         Ok(self.cursor().await.map(drop)?)

@@ -209,22 +209,43 @@ impl Store {
         missing: &Stretches,
     ) -> sqlx::Result<()> {
         let mut change = self.begin().await?;
-        let answered =
-            query("DELETE FROM missing WHERE wallet NOT IN (SELECT wallet FROM unproven)");
-        answered.execute(&mut *change).in_time().await?;
-        let unproven = Vec::from_iter(missing.keys().copied());
-        for (insert, wallets) in [
-            ("INSERT INTO surveyed VALUES ROWS ON CONFLICT (wallet) DO NOTHING", new),
-            ("INSERT INTO unproven VALUES ROWS ON CONFLICT (wallet) DO NOTHING", &unproven),
-        ] {
-            for_rows(&mut change, insert, wallets, 1, |to, it| to.bind(it.to_string())).await?;
-        }
-        for_stretches(&mut change, widen!("missing"), missing).await?;
+        let insert = "INSERT INTO surveyed VALUES ROWS ON CONFLICT (wallet) DO NOTHING";
+        for_wallets(&mut change, insert, new).await?;
+        note_missing(&mut change, missing).await?;
         // One that another copy has widened meanwhile is still due.
         let done = "DELETE FROM left_out WHERE (wallet, since, until) IN (VALUES ROWS)";
         for_stretches(&mut change, done, returned).await?;
         change.commit().in_time().await
     }
+
+    pub(crate) async fn note_compared(
+        &self,
+        wallets: &[WalletId],
+        missing: &Stretches,
+    ) -> sqlx::Result<()> {
+        let mut change = self.begin().await?;
+        let insert = "INSERT INTO compared VALUES ROWS ON CONFLICT (wallet) DO NOTHING";
+        for_wallets(&mut change, insert, wallets).await?;
+        note_missing(&mut change, missing).await?;
+        change.commit().in_time().await
+    }
+}
+
+/// Halts the feed for these.
+async fn note_missing(change: &mut sqlx::AnyConnection, missing: &Stretches) -> sqlx::Result<()> {
+    let answered = query("DELETE FROM missing WHERE wallet NOT IN (SELECT wallet FROM unproven)");
+    answered.execute(&mut *change).in_time().await?;
+    let insert = "INSERT INTO unproven VALUES ROWS ON CONFLICT (wallet) DO NOTHING";
+    for_wallets(change, insert, &Vec::from_iter(missing.keys().copied())).await?;
+    for_stretches(change, widen!("missing"), missing).await
+}
+
+async fn for_wallets(
+    change: &mut sqlx::AnyConnection,
+    statement: &'static str,
+    wallets: &[WalletId],
+) -> sqlx::Result<()> {
+    for_rows(change, statement, wallets, 1, |to, it| to.bind(it.to_string())).await.map(drop)
 }
 
 async fn for_stretches(

@@ -10,6 +10,7 @@ use tidewater_protocol::{Position, WalletId};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::Store;
+use crate::booked::Booked;
 use crate::sidecar::Sidecar;
 use crate::standing::Standing;
 use crate::store::Cursor;
@@ -44,6 +45,8 @@ pub(crate) struct Known {
     newest: Option<Watch>,
     /// The beginning that was last saved.
     beginning: Option<Position>,
+    /// As of `last_watched`.
+    pub booked: Vec<Booked>,
 }
 
 impl Known {
@@ -144,6 +147,7 @@ impl Watchlist {
         for row in rows.iter().filter(|it| known.wanted[&it.wallet] == it.since) {
             known.unseen.remove(&row.wallet);
         }
+        known.booked = self.merge_booked().await?;
         (known.last_watched, known.newest) = (last, rows.pop());
         Ok(())
     }

@@ -8,6 +8,10 @@ use crate::harness::{BOB, Folder, eventually};
 use crate::postgres::Postgres;
 
 const CAROL: &str = "localnet/wallets/carol.key";
+/// Takes from the files what a2ceeff6 did not keep.
+const AS_OF_THE_LAST_RELEASE: &str = "python3 -c \"import sqlite3; sqlite3.connect('connector.db').executescript(\
+    'DELETE FROM unproven; DROP TABLE surveyed; DROP TABLE left_out; ALTER TABLE feed DROP returns; \
+    ALTER TABLE feed DROP losses; ALTER TABLE feed DROP upgraded_at; UPDATE feed SET steps = 15')\"";
 
 #[track_caller]
 fn wait_for(connector: &Connector, amounts: &[&str]) {
@@ -47,7 +51,7 @@ fn a_wallet_that_has_moved_before_it_was_added_stops_the_feed_until_it_is_watche
     pay(&folder, CAROL, "7");
     let (connector, carol) = (with_carol(&folder, &database), folder.wallet(CAROL).id());
     wait_for_a_stop(&connector, "watched/unproven");
-    let unproven = json!([{ "wallet": carol, "complete_from": 3, "missing_from": 1 }]);
+    let unproven = json!([{ "wallet": carol, "complete_from": 4, "missing_from": 1 }]);
     assert_eq!(connector.call("watched/unproven", None).1, unproven);
     assert_eq!(connector.call("watched", Some(json!({ "wallets": [carol], "from": 1 }))).0, 200);
     wait_for(&connector, &["5.00", "1.00", "7.00"]);
@@ -67,7 +71,7 @@ fn the_banks_word_that_it_needs_no_earlier_movement_lasts() {
 }
 
 #[test]
-fn a_wallet_that_has_moved_only_before_the_feed_began_or_since_it_stood_stops_nothing() {
+fn a_wallet_that_has_moved_only_before_the_feed_began_or_since_it_was_added_stops_nothing() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
     pay(&folder, CAROL, "5");
@@ -75,6 +79,7 @@ fn a_wallet_that_has_moved_only_before_the_feed_began_or_since_it_stood_stops_no
     pay(&folder, BOB, "1");
     wait_for(&connector, &["1.00"]);
     drop(connector);
+    with_carol(&folder, "").wait_for_status(200);
     pay(&folder, CAROL, "7");
     wait_for(&with_carol(&folder, ""), &["1.00", "7.00"]);
 }
@@ -85,10 +90,7 @@ fn a_database_whose_release_has_left_out_a_wallets_first_credit_stops() {
     let _localnet = folder.localnet(1);
     after_a_credit_to(&folder, CAROL, "");
     drop(with_carol(&folder, ""));
-    let undo = "DELETE FROM unproven; DROP TABLE surveyed; ALTER TABLE feed DROP returns; \
-        ALTER TABLE feed DROP losses; UPDATE feed SET steps = 15";
-    let script = format!("import sqlite3; sqlite3.connect('connector.db').executescript('{undo}')");
-    shell(&folder, &format!("python3 -c \"{script}\""));
+    shell(&folder, AS_OF_THE_LAST_RELEASE);
     wait_for_a_stop(&with_carol(&folder, ""), "watched/unproven");
 }
 
@@ -272,6 +274,7 @@ fn a_later_wallet_keeps_its_beginning_through_a_rewind_from_another_folder_or_af
     drop(connector);
     let start =
         |last, options| acknowledge_and_rewind(&folder, &with_carol(&folder, ""), options, last);
+    wait_for_a_stop(&with_carol(&folder, ""), "watched/unproven");
     pay(&folder, CAROL, "7");
     let mut credits = vec!["25.00", "1.00", "7.00"];
     assert_eq!(start("7.00", ""), credits);
@@ -309,9 +312,7 @@ fn a_wallet_that_is_added_at_a_restore_stops_the_feed_if_readers_have_passed_its
 
 #[test]
 fn a_wallet_that_is_added_at_a_restore_of_the_whole_machine_stops_the_feed() {
-    tidewater_testkit::expect_failure("sluice-10", "readers are not told", || {
-        a_wallet_is_added_at_a_restore("connector.db* localnet/watched-*");
-    });
+    a_wallet_is_added_at_a_restore("connector.db* localnet/watched-*");
 }
 
 #[test]
@@ -409,9 +410,59 @@ fn an_acknowledged_gap_is_never_filed() {
     let body = json!({ "wallets": [folder.wallet(BOB).id()], "from": 1, "acknowledge": 0 });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
     pay(&folder, BOB, "2");
-    let credits = || connector.movements("");
-    eventually("it has gone on", || amounts_of(&credits()).ends_with(&["2.00".into()]));
-    tidewater_testkit::expect_failure("sluice-11", "the gap is filed", || {
-        assert!(amounts_of(&credits()) == ["1.00", "2.00"], "the gap is filed");
+    wait_for(&connector, &["1.00", "2.00"]);
+    drop(connector);
+
+    // Nor by a new database, which asks once more.
+    shell(&folder, "rm connector.db*");
+    pay(&folder, CAROL, "3");
+    let connector = with_carol(&folder, "--from 1");
+    assert_eq!(acknowledge_and_rewind(&folder, &connector, "", "3.00"), ["1.00", "2.00", "3.00"]);
+    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 1 });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+    wait_for(&connector, &["5.00", "1.00", "2.00", "3.00"]);
+}
+
+#[test]
+fn a_rewind_to_before_a_wallet_was_added_files_none_of_its_acknowledged_credits() {
+    let (folder, postgres) = (Folder::new(), Postgres::start());
+    let (_localnet, database) = (folder.localnet(1), format!("--database {}", postgres.url));
+    after_a_credit_to(&folder, CAROL, &database);
+    let connector = with_carol(&folder, &database);
+    wait_for_a_stop(&connector, "watched/unproven");
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 200);
+    pay(&folder, CAROL, "7");
+    wait_for(&connector, &["1.00", "7.00"]);
+    drop(connector);
+    // What a rewind leaves if the newest sound bookmark is older than the wallet.
+    postgres.ask(
+        "UPDATE watched SET since = 1; DELETE FROM movements; UPDATE feed SET next_position = 1",
+    );
+    wait_for(&with_carol(&folder, &database), &["1.00", "7.00"]);
+}
+
+#[test]
+fn a_gap_that_an_earlier_release_has_left_stops_the_feed() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with("--private --validators 1");
+    let connector = back_after_a_gap(&folder, "true");
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 200);
+    pay(&folder, CAROL, "7");
+    wait_for(&connector, &["1.00", "7.00"]);
+    drop(connector);
+    shell(
+        &folder,
+        "python3 -c \"import sqlite3; sqlite3.connect('connector.db').execute('DROP TABLE booked')\"",
+    );
+    shell(&folder, &format!("{AS_OF_THE_LAST_RELEASE}; rm localnet/watched-*"));
+
+    let (connector, carol) = (with_carol(&folder, "--from 1"), folder.wallet(CAROL).id());
+    eventually("it has found the gap", || {
+        connector.call("watched/unproven", None).1[0].is_object()
     });
+    wait_for_a_stop(&connector, "watched/unproven");
+    let unproven = json!([{ "wallet": carol, "complete_from": 2, "missing_from": 1 }]);
+    assert_eq!(connector.call("watched/unproven", None).1, unproven);
+    assert_eq!(connector.call("watched", Some(json!({ "wallets": [carol], "from": 1 }))).0, 200);
+    wait_for(&connector, &["5.00", "1.00", "7.00"]);
 }

@@ -110,6 +110,9 @@ async fn watch(
     let Json(Wallets { wallets, from, acknowledge }) = body?;
     let from = from.map(Position);
     let again = from.map(|_| wallets.iter().copied().collect());
+    if let Some(from) = from {
+        feed.watchlist.unbook(&wallets, from).await?;
+    }
     let since = match wallets.is_empty() {
         true => feed.watchlist.watch(&[], from).await?,
         false => feed.watchlist.watch_with_note(wallets, from, &feed.payer).await?,
@@ -118,7 +121,7 @@ async fn watch(
         feed.watchlist.prove(wallets, since, &feed.payer).await?;
     }
     if let Some(position) = acknowledge {
-        feed.store.acknowledge(Position(position), &feed.payer.client).await?;
+        feed.watchlist.acknowledge(Position(position), &feed.payer.client).await?;
     }
     Ok(Json(since.into()))
 }

@@ -20,3 +20,21 @@ DELETE FROM missing;
 
 -- The stretch that the feed has passed without a wallet of `--unwatch`, until that is back and surveyed.
 CREATE TABLE IF NOT EXISTS left_out (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL, until BIGINT NOT NULL);
+
+-- The bank has booked the wallet's movements from `since` to before `until` in another way. That counts in
+-- a log that has this block at this position.
+CREATE TABLE IF NOT EXISTS booked (
+    wallet TEXT NOT NULL,
+    since BIGINT NOT NULL,
+    position BIGINT NOT NULL,
+    block BYTEA NOT NULL,
+    until BIGINT NOT NULL,
+    PRIMARY KEY (wallet, since, position, block)
+);
+
+-- An earlier release has filed the positions before this one.
+ALTER TABLE feed ADD COLUMN upgraded_at BIGINT NOT NULL DEFAULT 0;
+UPDATE feed SET upgraded_at = next_position;
+-- The connector's own wallets whose statements have been compared with what that release has filed.
+CREATE TABLE IF NOT EXISTS compared (wallet TEXT PRIMARY KEY);
+DELETE FROM compared;
