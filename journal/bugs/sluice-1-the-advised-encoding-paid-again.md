@@ -8,7 +8,7 @@
 
 **Fix.** Every call with a key beyond ASCII also looks up the spelling with `?`. If that is used and the true one is free, it gets 422 with the first order's status and id. It is not taken for a repeat, since `AÑO` and `AÉO` have the same spelling. The 400 now says to look the header's text up.
 
-A header that a library has doubled, as `K, K`, is not searched for. Only the 400 warns of it.
+A header that a library has doubled, as `K, K`, is [sluice-12](sluice-12-a-doubled-header-is-paid-again.md).
 
 **Test.** `a_key_that_was_paid_with_question_marks_is_not_paid_or_cancelled_in_its_true_spelling`.
 

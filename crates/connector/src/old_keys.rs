@@ -1,8 +1,9 @@
 //! Uses of a key that an order's own search would miss: beyond a horizon, or under another spelling.
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_client::{Derived, OutboxAnswer, Used};
+use tidewater_client::{Book, Derived, OutboxAnswer, Used};
 use tidewater_protocol::{Action, Order, Reference, WalletId};
 
 use crate::payment::CANCELLED;
@@ -48,20 +49,50 @@ impl Payer {
         Box::pin(asking).await?.ok_or(Failure::NewEpoch)
     }
 
-    /// Why a free key cannot be used, if an earlier call may have had it with `?` for its letters beyond ASCII.
-    pub(crate) async fn check_spelling(
+    /// Each of these spellings, with each book that may have it.
+    pub(crate) async fn places_of_spellings(
         &self,
         wallet: WalletId,
-        garbled: &str,
+        garbled: &[String],
         moment: Instant,
-    ) -> Result<Option<String>, Failure> {
-        let Some(key) = Reference::from_text(garbled) else { return Ok(None) };
-        let Some(first) = self.find(wallet, key, moment).await? else { return Ok(None) };
+    ) -> Result<Arc<[(Book, Reference)]>, Failure> {
+        let (mut places, keeper) = (Vec::new(), self.keeper_of(wallet));
+        for text in garbled {
+            let Some(key) = Reference::from_text(text) else { continue };
+            // Few keys have such a spelling, so their books can be confirmed. For the others, copies of the last seconds do.
+            if text.contains('?') {
+                Box::pin(self.find(wallet, key, moment)).await?;
+            }
+            let others = self.others.holders(wallet, key, moment).await?;
+            let books =
+                others.into_iter().chain([wallet]).chain((keeper != wallet).then_some(keeper));
+            places.extend(books.map(|it| (self.outbox.book(it), key)));
+        }
+        Ok(places.into())
+    }
+
+    /// Why a free key cannot be used, now that an earlier call has had one of its spellings.
+    pub(crate) async fn explain_spelling(
+        &self,
+        wallet: WalletId,
+        used: Reference,
+        garbled: &[String],
+    ) -> Failure {
+        let first = match self.find(wallet, used, Instant::now()).await {
+            Ok(Some(first)) => first,
+            // Only a loss takes a use away.
+            Ok(None) => return Failure::NewEpoch,
+            Err(failure) => return failure,
+        };
+        let text = garbled
+            .iter()
+            .find(|it| Reference::from_text(it) == Some(used))
+            .expect("it is one of them");
         let (status, id) = (serde_json::json!(first.status), serde_json::json!(first.id));
-        Ok(Some(format!(
-            "the key {garbled} has been used, with the status {status} and the id {id}. An HTTP library \
-            may have sent that for this key. If it is the same payment, repeat it under that key, with %3F \
-            for each question mark. If its receipt shows another, choose a new key"
-        )))
+        Failure::Invalid(format!(
+            "the key {text} has been used, with the status {status} and the id {id}. An HTTP library \
+            may have sent that for this key. If it is the same payment, repeat it under that key, \
+            percent-encoded. If its receipt shows another, choose a new key"
+        ))
     }
 }

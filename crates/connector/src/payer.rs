@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_client::{
-    Client, Derived, Final, Meaning, Outbox, OutboxAnswer, OutboxError, Question, Reason, Scope,
-    Search, SignError, Signer, SubmitError, Used, hold_life,
+    Book, Client, Derived, Final, Meaning, Outbox, OutboxAnswer, OutboxError, Question, Reason,
+    Scope, Search, SignError, Signer, SubmitError, Used, hold_life,
 };
 use tidewater_protocol::{
     Action, Order, Outcome, Reference, Rejection, Signatory, Timestamp, Transfer, WalletId,
@@ -78,8 +78,8 @@ pub(crate) struct Extras {
     pub fault: Option<String>,
     /// The memo that an earlier release has made of the same call, if that differs.
     pub earlier_memo: Option<Vec<u8>>,
-    /// The key with `?` for each letter beyond ASCII, if it has any.
-    pub garbled: Option<String>,
+    /// What an HTTP library may have made of the key, in a call to an earlier release.
+    pub garbled: Vec<String>,
     /// See [`Scope::keeps_key_free`].
     pub keeps_key_free: bool,
 }
@@ -91,6 +91,8 @@ pub(crate) struct Sending<'a> {
     epoch: Option<Timestamp>,
     /// The other firms that must accept it.
     circle: Option<Arc<Circle>>,
+    /// Nothing is signed if one of these books has that spelling of the key.
+    spellings: Arc<[(Book, Reference)]>,
 }
 
 /// An outbox, with the keys of some wallets.
@@ -108,7 +110,7 @@ pub struct Payer {
     is_group_named: bool,
     pub(crate) authority: GroupAuthority,
     /// The books of the group's other wallets.
-    others: OtherBooks,
+    pub(crate) others: OtherBooks,
     pub(crate) lockouts: Lockouts,
     memory: Option<Memory>,
     open: Arc<Semaphore>,
@@ -141,6 +143,9 @@ pub enum Failure {
     /// An epoch has begun since the database was read, perhaps after a loss. The order is begun anew.
     #[error("a new epoch has begun")]
     NewEpoch,
+    /// The key is free, but this other spelling of it is not.
+    #[error("another spelling of this key has been used")]
+    Respelt(Reference),
 }
 
 impl Payer {
@@ -402,15 +407,13 @@ impl Payer {
     async fn carry_out(
         &self,
         instruction @ Instruction { wallet, reference, .. }: Instruction,
-        Extras { life, sealed, derived, mut fault, garbled, earlier_memo, keeps_key_free }: Extras,
+        Extras { life, sealed, derived, fault, garbled, earlier_memo, keeps_key_free }: Extras,
         began: Instant,
         mut unsigned: Places,
     ) -> Result<Payment, Failure> {
         let mut epoch = self.prepare(wallet).await?;
         let searched = self.searched_for(&instruction, began).await?;
-        if let Some(garbled) = garbled {
-            fault = Box::pin(self.check_spelling(wallet, &garbled, began)).await?.or(fault);
-        }
+        let spellings = self.places_of_spellings(wallet, &garbled, began).await?;
         let mut order = self.order_with_life(instruction, life).await?;
         let parties = self.parties((wallet, &order.action, &order.memo), sealed);
         let circle = fault.map_or(parties, Err).map(|(circle, signers)| {
@@ -424,7 +427,8 @@ impl Payer {
             (derived, Derived { memo: derived.memo || earlier_memo.is_some(), ..derived });
         let (scope, mut note) = (Scope { searched, group, derived, keeps_key_free }, None);
         let answer = loop {
-            let mut sending = Sending { scope: &scope, epoch, circle: None };
+            let mut sending =
+                Sending { scope: &scope, epoch, circle: None, spellings: spellings.clone() };
             let places = std::mem::take(&mut unsigned);
             let attempt = match (&note, &circle) {
                 (Some(note), _) => Box::pin(self.pay(note, &sending, places)).await,
@@ -436,6 +440,9 @@ impl Payer {
             };
             match attempt {
                 Err(Failure::NewEpoch) => epoch = self.prepare(wallet).await?,
+                Err(Failure::Respelt(key)) => {
+                    return Err(Box::pin(self.explain_spelling(wallet, key, &garbled)).await);
+                }
                 Err(Failure::Refused(refusal)) => {
                     // The note is a final no, and the refusal may be that of a duplicate.
                     let books = self.books(wallet);
@@ -564,22 +571,28 @@ impl Payer {
     pub(crate) async fn pay(
         &self,
         order: &Order,
-        Sending { scope, epoch, circle }: &Sending<'_>,
+        Sending { scope, epoch, circle, spellings }: &Sending<'_>,
         unsigned: Places,
     ) -> Result<OutboxAnswer, Failure> {
         let signers = order.signers.iter().chain(&scope.group);
         let mut signing = Vec::from_iter(signers.filter_map(|it| self.keys(it.wallet)).cloned());
         signing.dedup_by(|one, other| Arc::ptr_eq(one, other));
         let (network, unsigned) = (self.client.network().clone(), Mutex::new(unsigned));
-        let (epoch, circle) = (*epoch, circle.clone());
+        let (epoch, circle, spellings) = (*epoch, circle.clone(), spellings.clone());
         let sign = move |transfer: &Transfer| {
             let mut places = std::mem::take(&mut *unsigned.lock().expect("nothing panics with it"));
             let (signing, circle, mut transfer) =
                 (signing.clone(), circle.clone(), transfer.clone());
             let is_outdated = epoch.is_some_and(|it| it != network.committee().root_timestamp());
+            let spellings = spellings.clone();
             let signed = async move {
                 if is_outdated {
                     return Err(Failure::NewEpoch);
+                }
+                for (book, key) in spellings.iter() {
+                    if let Search::Used(_) = book.search(*key).await.map_err(OutboxError::from)? {
+                        return Err(Failure::Respelt(*key));
+                    }
                 }
                 let began = places.began()?;
                 if let Some(circle) = circle {
@@ -614,7 +627,12 @@ impl Payer {
     ) -> Payment {
         let (text, action, memo) = (Vec::new(), Action::Note, memo.into());
         let order = self.order(Instruction { wallet, reference, text, action, memo }).await;
-        let sending = Sending { scope: &Scope::default(), epoch: None, circle: None };
+        let sending = Sending {
+            scope: &Scope::default(),
+            epoch: None,
+            circle: None,
+            spellings: Arc::default(),
+        };
         let noting = async {
             self.tell(wallet, &order, self.pay(&order, &sending, Places::default()).await?).await
         };

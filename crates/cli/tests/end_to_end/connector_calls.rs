@@ -81,14 +81,18 @@ fn a_reference_in_the_header_is_the_one_in_a_batch_or_is_refused() {
 fn what_was_paid_under_a_doubled_header_is_not_paid_under_its_single_key() {
     let folder = Folder::new();
     let _localnet = folder.localnet(1);
-    let (connector, body) =
-        (Connector::start(&folder, &format!("--key {ALICE}")), payment(&folder, ALICE));
-    let (_, first) = connector.order("payments", "UTF-8''K%2C%20K", body.clone());
-    assert_eq!(first["status"], "applied");
-    let (status, second) = connector.order("payments", "K", body);
-    tidewater_testkit::expect_failure("sluice-12", "paid again", || {
-        assert!(status != 200 || second["id"] == first["id"], "it is paid again")
-    });
+    let (start, body) =
+        (|| Connector::start(&folder, &format!("--key {ALICE}")), payment(&folder, ALICE));
+    for (doubled, key) in [("UTF-8''K%2C%20K", "K"), ("UTF-8''L%2CL", "L")] {
+        let (_, first) = start().order("payments", doubled, body.clone());
+        assert_eq!(first["status"], "applied");
+        let connector = start();
+        for (path, body) in [("payments", body.clone()), ("payments/cancel", json!({}))] {
+            let (status, second) = connector.order(path, key, body);
+            assert_eq!(status, 422, "it is paid again, or denied: {second}");
+            assert!(second.to_string().contains(first["id"].as_str().unwrap()), "{second}");
+        }
+    }
 }
 
 #[test]

@@ -26,16 +26,17 @@ pub(super) struct Key {
     #[param(ignore)]
     text: Vec<u8>,
     #[param(ignore)]
-    garbled: Option<String>,
+    garbled: Vec<String>,
 }
 
 impl Key {
     pub fn parse(text: &str) -> Result<Self, Problem> {
-        let garbled = (!text.is_ascii()).then(|| text.replace(|it: char| !it.is_ascii(), "?"));
+        let lossy = (!text.is_ascii()).then(|| text.replace(|it: char| !it.is_ascii(), "?"));
+        let garbled = [format!("{text}, {text}"), format!("{text},{text}")];
         Ok(Self {
             reference: parse_reference(text)?,
             text: Reference::text_to_carry(text).into(),
-            garbled,
+            garbled: garbled.into_iter().chain(lossy).collect(),
         })
     }
 
