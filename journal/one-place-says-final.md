@@ -26,7 +26,7 @@ The rules are O1 to O4 in [sdk/once.md](../sdk/once.md). Their table, with over 
 ## Wrong guesses
 
 - We first let a plain transfer outrank a rejection only if the order repeated it. A look-up has no order, so it said "rejected" of a debt that another wallet had since paid plainly. The test of [repay-9](bugs/repay-9-a-rejection-hides-a-plain-payment.md) caught that.
-  The rejected transfer itself says what was asked for, so a plain payment of its amount to its payee now counts. After a cancellation nothing says that, and a look-up stays "cancelled".
+  The rejected transfer itself says what was asked for, so a plain payment of its amount to its payee now counts, and one of another amount [is "not known"](bugs/teller-10-a-corrected-plain-payment-counts-as-a-fee.md). After a cancellation nothing says that, and a look-up stays "cancelled".
 - We first had `cancel` succeed if an outsider's money had used the key. But that is just what a group wallet's book holds, so a cancellation with the group's key alone would have denied a member's payment. It is a conflict.
 - We thought of asking how a hold has ended, so that `cancel` could say "paid" or "never". That answer would change with time, and needs I/O. So a hold has a meaning of its own.
 - To compare a hold's life to the second whenever both expiries look marked would have needed no switch. But 1 in 250 of an SDK's expiries looks marked by chance. So the command and the connector ask for it.

@@ -6,6 +6,8 @@
 
 **Cause.** A copy keeps eight paid entries for a key. Before, it kept one.
 
-**Still open.** To keep all would make each repeat of a reference that a million fees bear read a million records. To say "not known" instead would leave every order under such a reference open for good. See [the design](../one-place-says-final.md).
+**Fix.** If a copy has all eight, and none of them repeats the order or has claimed the key, the answer is `unclear` (O2): not known, with those transfers' ids. To keep all would make each repeat of a reference that a million fees bear read a million records. See [the design](../one-place-says-final.md).
 
-**Test.** `eight_fees_do_not_hide_the_plain_payment_after_them` is marked.
+**Test.** Four cases of the table in `sdk/once.json`, and `the_plain_payment_after_eight_fees_is_not_denied`.
+
+**Cost.** An order with other contents under a reference that eight plain payments bear is "not known" for good, where it was a conflict. It is not paid.

@@ -6,6 +6,10 @@
 
 **Cause.** That version enters no seizure without claims in a book: see [ledgerside-7](ledgerside-7-a-seizure-was-made-twice.md).
 
-**Still open.** A released version's results cannot change. An outbox could search the seized wallet's whole statement first, which needs a pass for it. We have not built that.
+**Fix.** A released version's results cannot change. But a seizure credits its issuer, so the issuer's own statement has it, and reading that takes no pass for the seized wallet. On a network that was founded before version 8, each SDK reads it before it signs a seizure under a free key (O11). What it finds is carried over by a note, so other folders need not read again.
 
-**Test.** `in_version_7_too_a_seizure_without_an_outbox_is_not_made_again_by_one` is marked.
+A look-up or a cancellation does not read the statement. Until the seizure has been repeated once, they find its key free.
+
+**Test.** `in_version_7_too_a_seizure_without_an_outbox_is_not_made_again_by_one` has lost its mark. Python's `test_old_seizures.py` and Java's `OldSeizuresTest` do the same.
+
+**Cost.** On such a network, each new seizure through an outbox reads the issuer's whole statement in that currency. Not timed.

@@ -49,3 +49,6 @@ To doubt those is to doubt nearly every payroll, and then `--new` guards nothing
 ## Since the guesses went
 
 Those rules were deleted for control totals. A number with other zeros [is looked up again](admitted-1-a-respelled-file-is-paid-again.md). What stays **open** is a file whose paid references have all become something else, under a new name and with its full totals: `a_file_whose_references_have_all_become_dates_is_not_paid_again` is marked.
+
+We looked again for a refusal that needs no guess. There is none, since two histories give the command the same input. In one, `2027-01` was paid and has become `Jan-27`. In the other, `2027-01` was January's wage, and `Jan-27` is a payout of the same amount on 27 January.
+Both have a new name and the true totals of the file, so one answer must serve both. "Not known" would then be the answer to every run that repeats an earlier one's payees and amounts, which is each fixed payroll. A switch that ends it would be given every month, just as the wrong totals are given here.

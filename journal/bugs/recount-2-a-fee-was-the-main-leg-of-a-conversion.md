@@ -11,3 +11,5 @@
 **Test.** Two cases of the table in `sdk/once.json`, with two currencies.
 
 **What stays.** A fee that is the only leg in its currency is still compared by minor units. The main leg is a guess at what the payer meant, and this is its third rule. [teller-10](teller-10-a-corrected-plain-payment-counts-as-a-fee.md) has the same root: an answer that names the plain transfers beside the "no" would need no guess.
+
+**Replaced.** No SDK looks for a main leg any more: see [teller-10](teller-10-a-corrected-plain-payment-counts-as-a-fee.md).

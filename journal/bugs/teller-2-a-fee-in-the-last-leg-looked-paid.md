@@ -12,3 +12,5 @@ The largest leg would have been the provider's in an exchange. The largest leg w
 The ledger cannot tell a fee from a second debt. So a smaller share of a split payment that is paid plainly counts as a fee, and the main share alone counts as the payment. A fee in a currency of its own is compared by its minor units.
 
 **Test.** Four cases of the table in `sdk/once.json`, which each SDK runs. None has two currencies.
+
+**Replaced.** No SDK looks for a main leg any more: see [teller-10](teller-10-a-corrected-plain-payment-counts-as-a-fee.md).

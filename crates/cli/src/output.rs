@@ -98,6 +98,7 @@ impl Output {
         match error.downcast_ref() {
             Some(OutboxError::Unchecked(_) | OutboxError::Forbidden(_)) => Ending::Unknown,
             Some(OutboxError::Disk(..) | OutboxError::Upgrading) => Ending::Unknown,
+            Some(OutboxError::Unclear(..)) => Ending::Unknown,
             _ if error.is::<MayBePaid>() => Ending::Unknown,
             _ if error.is::<Unnamed>() => Ending::WrongArguments,
             _ if matches!(error.downcast_ref(), Some(ReadError::NotKnown(..))) => Ending::Unknown,

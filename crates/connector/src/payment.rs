@@ -17,7 +17,8 @@ pub(crate) const CANCELLED: &[u8] = b"cancelled";
 /// `conflict` means that the reference belongs to an order with other contents, to a note, or to a rejected
 /// order whose receipt an accepted loss has undone. Only a look-up or a cancellation says `cancelled`.
 /// Only a look-up says `held`: the key has placed or released a hold, which has paid nobody.
-/// If a look-up says `refused`, it is not known whether the payment of its `id` is the bank's own.
+/// If a look-up says `refused`, it is not known whether the payment of its `id` is the bank's own,
+/// or whether its `plain_transfers` have paid the order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "they are explained together")]
@@ -75,6 +76,10 @@ pub struct Payment {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub first: Option<Status>,
+    /// What was paid under this key without an outbox, if that is not the answer. It may be fees, or a corrected payment.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>, required = false)]
+    pub plain_transfers: Vec<TransferId>,
 }
 
 /// Only what has used up a key is final.
@@ -90,6 +95,7 @@ impl Payment {
             time: None,
             has_paid: false,
             first: None,
+            plain_transfers: Vec::new(),
         }
     }
 
@@ -158,24 +164,34 @@ impl Payment {
 
     /// What an order is told whose key is used up.
     pub(crate) fn told(answer: &Final) -> Self {
-        match (answer.clone().into_receipt(), answer.used()) {
+        let told = match (answer.clone().into_receipt(), answer.used()) {
             (Ok((_, receipt)), _) => Self::settled(&receipt),
+            (Err(OutboxError::Unclear(..)), _) => Self::found(answer),
             (_, Used::Settled(note, _)) if Refusal::noted_by(note).is_some() => Self::found(answer),
             (Err(reason), _) => {
                 Self { has_paid: answer.has_paid(), ..Self::conflict(answer.id(), reason) }
             }
-        }
+        };
+        Self { plain_transfers: answer.plain_transfers().into(), ..told }
     }
 
     /// What a look-up of the key is told.
     pub(crate) fn found(answer: &Final) -> Self {
+        Self { plain_transfers: answer.plain_transfers().into(), ..Self::meant_by(answer) }
+    }
+
+    fn meant_by(answer: &Final) -> Self {
         let used = answer.used();
+        if answer.meaning() == Meaning::Unclear {
+            let reason = OutboxError::Unclear(used.id(), answer.plain_transfers().into());
+            return Self::without_receipt(Status::Refused, Some(used.id()), reason);
+        }
         let Used::Settled(transfer, receipt) = used else {
             return Self::conflict(used.id(), OutboxError::Undone(used.id()));
         };
         let (status, reason) = match (answer.meaning(), Outbox::gateway_code(transfer)) {
             (Meaning::Applied | Meaning::Rejected, _) => return Self::settled(receipt),
-            (Meaning::Conflict | Meaning::Undone, _) => {
+            (Meaning::Conflict | Meaning::Undone | Meaning::Unclear, _) => {
                 return Self::conflict(used.id(), OutboxError::ReferenceInUse(used.id()));
             }
             (Meaning::Held, _) => {
@@ -207,6 +223,7 @@ impl Payment {
             time: Some(rfc_3339(receipt.results.statement.date())),
             has_paid: status == Status::Applied,
             first: None,
+            plain_transfers: Vec::new(),
         }
     }
 }

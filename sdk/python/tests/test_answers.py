@@ -94,6 +94,7 @@ def test_table(case):
         answer = final_answer(KEY, wallets, order, uses)
         said = answer and (answer.kind.name.lower(), uses.index(answer.use), answer.is_kept)
         assert (said or ("free", None, False)) == (ask["expect"], ask.get("by"), ask["kept"]), ask
+        assert list(answer.plain if answer else []) == [uses[it].id for it in ask.get("plain", [])]
 
 
 @pytest.mark.parametrize("kind", ["pay", "settle"])

@@ -22,6 +22,7 @@ from tidewater import (
     ReferenceInUse,
     Refused,
     SigningKey,
+    UnknownOutcome,
     Wallet,
     reference,
     reference_text,
@@ -75,6 +76,8 @@ class Run:
             answer, receipt = getattr(self, step["do"])(step) or (None, None)
         except ReferenceInUse:
             answer, receipt = "conflict", None
+        except UnknownOutcome as unknown:
+            answer, receipt = "unclear" if "without an outbox" in str(unknown) else "error", None
         except Expired:
             answer, receipt = "unpaid", None
         except Refused as refusal:

@@ -59,8 +59,15 @@ impl Cancel {
         output: Output,
     ) -> anyhow::Result<Ending> {
         let id = answer.id();
+        terms::note_plain_transfers(answer);
         let (ending, headline) = match answer.meaning() {
             Meaning::Applied => (Ending::TooLate, "Too late: this reference has been paid."),
+            Meaning::Unclear => bail!(OutboxError::Unclear(id, answer.plain_transfers().into())),
+            Meaning::Rejected | Meaning::Cancelled | Meaning::Undone
+                if !answer.plain_transfers().is_empty() =>
+            {
+                (Ending::Success, "No outbox has paid this reference, and none will.")
+            }
             Meaning::Rejected | Meaning::Cancelled | Meaning::Undone => {
                 (Ending::Success, "Nothing was paid under this reference, and nothing will be.")
             }

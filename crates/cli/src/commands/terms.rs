@@ -9,8 +9,8 @@ use clap::Args;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_client::{
-    Client, Final, FullId, Outbox, OutboxError, ReadError, SignError, Signer, Stored, SubmitError,
-    Used, sent_ids, unsigned,
+    Client, Final, FullId, Meaning, Outbox, OutboxAnswer, OutboxError, ReadError, Scope, SignError,
+    Signer, Stored, SubmitError, Used, sent_ids, unsigned,
 };
 use tidewater_protocol::{
     Action, Currency, CurrencyRules, Order, Outcome, Receipt, Reference, Rejection, Transfer,
@@ -201,18 +201,32 @@ pub async fn settle(
     let sign = async |transfer: &Transfer| {
         sign(transfer).context(MayBePaid).inspect(|it| sent_ids::note(genesis, it))
     };
-    match explaining(client, RUN_AGAIN.into(), outbox.submit(order, sign)).await {
-        Ok((transfer, result)) => Ok(Verdict::of_outbox(&transfer, result)),
-        Err(error) => match error.downcast_ref() {
-            // No time was left to sign again, as after a handover. The user has nothing to correct.
-            Some(OutboxError::Unpaid(it))
-                if it.1.entry().outcome == Outcome::rejected(Rejection::StaleBook) =>
-            {
-                Ok(Verdict::of_outbox(&it.0, Ok(it.1.clone())))
-            }
-            Some(OutboxError::Unpaid(it)) => Ok(Verdict::unpaid(&it.0, it.1.entry().outcome)),
-            _ => Err(with_hint(error, order)),
-        },
+    let scope = Scope::default();
+    let answer = explaining(client, RUN_AGAIN.into(), outbox.pay(order, &scope, sign)).await;
+    match answer.map_err(|it| with_hint(it, order))? {
+        OutboxAnswer::Final(answer) => {
+            note_plain_transfers(&answer);
+            let (sent, receipt) =
+                answer.into_receipt().map_err(|it| with_hint(it.into(), order))?;
+            Ok(Verdict::of_outbox(&sent, Ok(receipt)))
+        }
+        OutboxAnswer::Doubt(_) => unreachable!("nothing is derived"),
+        // With a stale book, no time was left to sign again, as after a handover. The user has nothing to correct.
+        OutboxAnswer::Open(sent, Ok(it))
+            if it.entry().outcome != Outcome::rejected(Rejection::StaleBook) =>
+        {
+            Ok(Verdict::unpaid(&sent, it.entry().outcome))
+        }
+        OutboxAnswer::Open(sent, result) => Ok(Verdict::of_outbox(&sent, result)),
+    }
+}
+
+/// The error for an unclear answer names them by itself.
+pub fn note_plain_transfers(answer: &Final) {
+    for id in answer.plain_transfers().iter().filter(|_| answer.meaning() != Meaning::Unclear) {
+        output::note(format_args!(
+            "Transfer {id} was paid under this reference, without an outbox.\n"
+        ));
     }
 }
 

@@ -20,11 +20,11 @@ use tidewater_protocol::{Committee, Currency};
 use tidewater_sheet::{Layout, NoCurrency, Row};
 
 use self::control::Control;
-use self::run::Run;
+use self::run::{Review, Run};
 use crate::commands::currency::{self, Unnamed};
 use crate::commands::outbox_folder::OutboxOptions;
 use crate::connection::Connection;
-use crate::output::{Ending, MayBePaid, Output};
+use crate::output::{self, Ending, MayBePaid, Output};
 use crate::wallet_file;
 
 const AFTER_REJECTIONS: &str = "The results say why. Pay only the rejected rows again, in a file of \
@@ -140,7 +140,8 @@ impl PayFile {
             Some(note) => run.begun_at(note).await?,
             None => None,
         };
-        let ((payments, cover), committee) = (review?, run.client.network().committee());
+        let (Review { payments, references, cover }, committee) =
+            (review?, run.client.network().committee());
         let unpaid = run.unpaid(&payments);
         if let Some(position) = begun {
             let is_later = |it: &(_, &Payment)| it.1.position.is_none_or(|it| it > position);
@@ -149,6 +150,8 @@ impl PayFile {
             self.control.check_again(run.rows, [&own, &unpaid], &committee)?;
             zeros::check(run, &unpaid).await.context(PAID_BY_ANOTHER_RUN)?;
         } else {
+            // A run that has begun can take no other rows, so it goes on without those.
+            references?;
             let control = match self.dry_run || unpaid.is_empty() {
                 true => self.control.clone(),
                 false => self.control.or_ask(run.rows, &unpaid, &committee)?,
@@ -177,9 +180,15 @@ fn announce(
     for (row, it) in rows.iter().zip(payments).filter(|it| it.1.status == Status::Rejected) {
         let (line, why) = (row.line, it.reason.as_deref().unwrap_or_default());
         _ = output.say(format_args!("row {line} was rejected: {why}; it needs a new reference"));
+        for id in &it.plain_transfers {
+            output::note(format_args!(
+                "{id} was paid under that of row {line}, without an outbox\n"
+            ));
+        }
         rejected.push(line);
     }
-    _ = output.say(format_args!("to pay   {}", rows.len() - paid_before - rejected.len()));
+    _ = output
+        .say(format_args!("to pay   {}", payments.iter().filter(|it| it.status.is_open()).count()));
     Ok(json!({
         "rows": rows.len(), "total": total, "paid_before": paid_before, "rejected_before": rejected
     }))

@@ -26,6 +26,15 @@ pub struct Run<'a> {
     pub client: &'a Client,
 }
 
+pub struct Review {
+    /// What has become of each row so far.
+    pub payments: Vec<Payment>,
+    /// It names the rows whose references are used up, and have paid nothing.
+    pub references: anyhow::Result<()>,
+    /// Whether the account covers the unpaid rows.
+    pub cover: anyhow::Result<()>,
+}
+
 impl Run<'_> {
     /// The note that ties a run's name to all its rows, in whichever order.
     pub fn note(&self, name: &str) -> anyhow::Result<Instruction> {
@@ -73,8 +82,8 @@ impl Run<'_> {
         }
     }
 
-    /// What has become of each row so far, and whether the account covers the others.
-    pub async fn review(&self) -> anyhow::Result<(Vec<Payment>, anyhow::Result<()>)> {
+    /// Fails if a row's reference may have paid something else.
+    pub async fn review(&self) -> anyhow::Result<Review> {
         let (rows, wallet) = (self.rows, self.rows[0].leg.from);
         let review = || self.payer.review(rows.iter().map(|it| &it.instruction));
         let account = async |currency| {
@@ -89,8 +98,8 @@ impl Run<'_> {
             // A killed run's payment may have come after the review, and before the balances.
             payments = review().await?;
         }
-        let conflicts =
-            Vec::from_iter(rows.iter().zip(&payments).filter(|it| it.1.status == Status::Conflict));
+        let is_taken = |it: &Payment| matches!(it.status, Status::Conflict | Status::Refused);
+        let conflicts = Vec::from_iter(rows.iter().zip(&payments).filter(|it| is_taken(it.1)));
         let doubtful = conflicts.iter().filter(|it| !it.1.has_paid).filter_map(|it| it.1.id);
         let doubtful = Vec::from_iter(doubtful);
         let found = doubtful.iter().zip(self.client.lookup_all(&doubtful).await?);
@@ -98,6 +107,10 @@ impl Run<'_> {
             HashSet::<_>::from_iter(found.filter(|it| may_have_paid(&it.1)).map(|it| it.0));
         let fault = |(Row { line, reference, .. }, it): (&Row, &Payment)| {
             let fault = match it.id.filter(|id| moving.contains(id)) {
+                _ if !it.plain_transfers.is_empty() => format!(
+                    "may have been paid without an outbox, by {}; look that up",
+                    Vec::from_iter(it.plain_transfers.iter().map(ToString::to_string)).join(", ")
+                ),
                 _ if it.has_paid => "has been paid with other contents".into(),
                 Some(id) => format!("may have been paid by {id}, such as a hold; look that up"),
                 None => "was rejected with other contents, or cancelled; it needs a new reference"
@@ -105,9 +118,19 @@ impl Run<'_> {
             };
             (*line, format!("{reference} {fault}"))
         };
-        report(conflicts.into_iter().map(fault).collect())?;
+        let may_be_paid = |it: &Payment| {
+            it.has_paid
+                || it.status == Status::Refused
+                || it.id.is_some_and(|id| moving.contains(&id))
+        };
+        let (is_doubtful, faults) =
+            (conflicts.iter().any(|it| may_be_paid(it.1)), conflicts.into_iter().map(fault));
+        let references = match report(faults.collect()) {
+            Err(faults) if is_doubtful => return Err(faults),
+            references => references,
+        };
         let cover = self.cover(&payments, &accounts);
-        Ok((payments, cover))
+        Ok(Review { payments, references, cover })
     }
 
     /// A rejection would use up a row's reference, and leave the file paid in part.

@@ -30,9 +30,10 @@ fn insist(connector: &Connector, path: &str, key: &str, body: &Value) -> (u16, V
 #[test]
 fn a_fee_that_the_feed_has_filed_turns_no_cancellation_into_a_payment() {
     let bank = Refunder::new();
-    let cancelled = bank.connector.order("payments/cancel", "K", json!({})).1;
+    let mut cancelled = bank.connector.order("payments/cancel", "K", json!({})).1;
     bank.submit(&[(BOB, CAROL, 1)], |it| it.reference = Reference::from_text("K").unwrap());
     eventually("it is filed", || !bank.connector.movements("reference=K").is_empty());
+    cancelled["plain_transfers"] = json!([bank.connector.movements("reference=K")[0]["id"]]);
     assert_eq!(look_up(&bank.connector, "K"), cancelled);
     assert_eq!(bank.connector.order("payments/cancel", "K", json!({})).1, cancelled);
 }

@@ -5,12 +5,12 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use tidewater_protocol::{Currency, Reference};
-use tidewater_testkit::expect_failure;
 
 use crate::harness::{ALICE, BOB, Folder, Process, eventually};
 use crate::outside_signers::{hsm_key, new_file};
 use crate::pay_file::{balance, pay};
 
+const CAROL: &str = "localnet/wallets/carol.key";
 const ISSUER: &str = "localnet/wallets/issuer.key";
 const PROVIDER: &str = "localnet/wallets/provider.key";
 
@@ -87,6 +87,31 @@ fn a_run_that_has_begun_is_open_after_a_freeze_and_pays_no_other_runs_row() {
 }
 
 #[test]
+fn a_run_that_has_begun_goes_on_beside_a_row_that_was_cancelled() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    signer_with(&folder, "[ -e held ] && exit 1");
+    folder.run(&format!("--json send --from {ALICE} --to hsm.key --amount 50")).json(0);
+    let bob = folder.wallet(BOB).id();
+    folder
+        .write("pay.csv", format!("to,amount,reference,memo\n{bob},1,A,MARKED\n{bob},2,B,MARKED"));
+    let payout = |name: &str| {
+        folder.run(&format!(
+            "pay-file pay.csv --from hsm.key --results out.csv --run {name} --count 2 --total 3"
+        ))
+    };
+    let before = balance(&folder);
+    folder.write("held", "");
+    assert_eq!(payout("FIRST").code, 6);
+    fs::remove_file(folder.path("held")).unwrap();
+    folder.run("--json cancel --from hsm.key --reference A").json(0);
+    payout("OTHER").assert_fails_with("it needs a new reference");
+    assert_eq!(payout("FIRST").code, 1);
+    assert_eq!(balance(&folder), before + 200);
+    assert!(folder.read("out.csv").contains("conflict"));
+}
+
+#[test]
 fn a_key_with_its_own_wallet_must_say_whether_it_acts_for_an_issuer() {
     let folder = Folder::new();
     let _localnet = folder.localnet(4);
@@ -151,9 +176,25 @@ async fn a_cancellation_does_not_deny_a_corrected_payment_that_was_made_plainly(
     let client = folder.client();
     let mut order = client.order(folder.wallet(BOB).id(), Currency::USD, 20_000_000).await;
     order.reference = Reference::from_text("R").unwrap();
-    client.submit(folder.wallet(ALICE).sign(&order).unwrap()).await.unwrap();
-    let code = folder.run(&format!("cancel --from {ALICE} --reference R")).code;
-    expect_failure("teller-10", "nothing was paid", || {
-        assert_ne!(code, 0, "it says that nothing was paid")
-    });
+    let paid = client.submit(folder.wallet(ALICE).sign(&order).unwrap()).await.unwrap();
+    let cancelled = folder.run(&format!("cancel --from {ALICE} --reference R"));
+    assert_eq!(cancelled.code, 6, "it says that nothing was paid");
+    assert!(cancelled.errors.contains(&paid.entry().id.to_string()), "{}", cancelled.errors);
+}
+
+#[tokio::test]
+async fn a_no_names_what_was_paid_plainly_to_somebody_else() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let send = format!("send --from {ALICE} --to {BOB} --amount 2000000 --reference R");
+    assert_eq!(folder.run(&send).code, 3);
+    let client = folder.client();
+    let mut order = client.order(folder.wallet(CAROL).id(), Currency::USD, 150).await;
+    order.reference = Reference::from_text("R").unwrap();
+    let fee = client.submit(folder.wallet(ALICE).sign(&order).unwrap()).await.unwrap();
+    for (command, code) in [(send, 3), (format!("cancel --from {ALICE} --reference R"), 0)] {
+        let run = folder.run(&command);
+        assert_eq!(run.code, code);
+        assert!(run.errors.contains(&fee.entry().id.to_string()), "{command}: {}", run.errors);
+    }
 }

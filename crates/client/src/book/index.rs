@@ -14,7 +14,7 @@ use tidewater_protocol::{BookEntry, Position, Reference};
 use super::run::{Run, RunName, key_of};
 
 /// So many paid entries are kept for one key. That bounds the work for a reference that many fees bear.
-pub(super) const MOST_PAID: usize = 8;
+pub(crate) const MOST_PAID: usize = 8;
 /// So many runs of about one size are merged into one.
 const FAN_IN: usize = 4;
 /// All runs with fewer entries count as of one size.

@@ -28,6 +28,7 @@ use tidewater_protocol::{
 use self::copy::{Copy, Shelf};
 pub use self::filter::KeyFilter;
 pub(crate) use self::horizon::{Horizon, has_trace};
+pub(crate) use self::index::MOST_PAID;
 use self::index::precedence;
 use self::keeper::Keeper;
 pub(crate) use self::keeper::blocking;

@@ -29,6 +29,7 @@ pub struct Final {
     meaning: Meaning,
     is_kept: bool,
     has_paid: bool,
+    plain: Vec<TransferId>,
 }
 
 impl Final {
@@ -57,10 +58,17 @@ impl Final {
         self.has_paid
     }
 
+    /// What was paid under the key without an outbox, beside a "no" or an [unclear](Meaning::Unclear) answer.
+    /// The ledger cannot tell whether those are fees.
+    pub fn plain_transfers(&self) -> &[TransferId] {
+        &self.plain
+    }
+
     /// The transfer and its receipt, if it is applied or rejected. Any other meaning is an error.
     pub fn into_receipt(self) -> Result<(Transfer, Verified<Receipt>), OutboxError> {
         let id = self.id();
         match (self.meaning, self.used) {
+            (Meaning::Unclear, _) => Err(OutboxError::Unclear(id, self.plain)),
             (_, Used::Undone(_)) => Err(OutboxError::Undone(id)),
             (Meaning::Applied | Meaning::Rejected, Used::Settled(sent, it)) => Ok((sent, it)),
             (Meaning::Cancelled, _) => Err(OutboxError::Cancelled(id)),
@@ -119,7 +127,7 @@ impl Unkept {
 
     /// Syncs what must outlast a loss (O3) or the next reading of a short copy (O7).
     pub async fn keep(mut self, question: &Question<'_>) -> Result<OutboxAnswer, OutboxError> {
-        let Choice { index, meaning, is_no, has_paid } = self.choice;
+        let Choice { index, meaning, is_no, has_paid, plain } = self.choice;
         let id = self.candidates[index].used.id();
         for Candidate { used, wallet, .. } in self.candidates.iter().filter(|it| it.used.id() == id)
         {
@@ -131,7 +139,9 @@ impl Unkept {
         }
         let used = self.candidates.swap_remove(index).used;
         Ok(match meaning {
-            Some(meaning) => OutboxAnswer::Final(Final { used, meaning, is_kept: is_no, has_paid }),
+            Some(meaning) => {
+                OutboxAnswer::Final(Final { used, meaning, is_kept: is_no, has_paid, plain })
+            }
             None => OutboxAnswer::Doubt(used),
         })
     }

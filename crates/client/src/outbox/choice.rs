@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use tidewater_protocol::{
-    Action, Currency, Leg, Order, Outcome, Reference, Timestamp, Transfer, WalletId,
+    Action, Currency, Order, Outcome, Reference, Timestamp, Transfer, TransferId, WalletId,
 };
 
 use super::Outbox;
+use crate::book::MOST_PAID;
 use crate::hold_life;
 use crate::reads::waits::BEYOND_ANY_LIFETIME;
 
@@ -32,6 +34,9 @@ pub enum Meaning {
     Conflict,
     /// Somebody has heard a "no", and an accepted loss has undone its cause.
     Undone,
+    /// It is not known: a [plain transfer](super::Final::plain_transfers) may have paid what was asked for.
+    /// No outbox will pay the key.
+    Unclear,
 }
 
 /// The parts of an order that come from something that can change, such as a directory. They prove no conflict.
@@ -78,7 +83,7 @@ pub(super) struct Use<'a> {
 }
 
 /// What the uses of a key come to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Choice {
     /// The place of the use that answers.
     pub index: usize,
@@ -88,6 +93,8 @@ pub(super) struct Choice {
     pub is_no: bool,
     /// Whether that use has paid the caller's money.
     pub has_paid: bool,
+    /// The plain transfers that the answer names.
+    pub plain: Vec<TransferId>,
 }
 
 /// The `uses` are in the order of sdk/once.md. Without any, the key is free. With `exact_lives`, a
@@ -104,10 +111,10 @@ pub(super) fn choose(question: &Question, uses: &[Use], exact_lives: bool) -> Op
                 && (!exact_lives || hold_life::is_repeat(order, sent))
         })
     };
-    // O1. A plain transfer may be a fee, so it changes no answer unless it has paid what was asked for.
+    // O1. A plain transfer may be a fee, so it is no "yes" unless it has paid all that was asked for.
     let makes_up = |it: &Use| {
         let mut rejected = uses.iter().filter(|it| !it.is_applied() && it.is_callers(question));
-        rejected.any(|other| other.credit().is_some() && other.credit() == it.credit())
+        rejected.any(|other| other.credits().is_some() && other.credits() == it.credits())
     };
     let rank = |it: &Use| match () {
         () if it.is_applied() && repeats(it, Derived::default()) => 0,
@@ -129,7 +136,7 @@ pub(super) fn choose(question: &Question, uses: &[Use], exact_lives: bool) -> Op
         Ok(Action::Hold { .. } | Action::Release { .. }) => Meaning::Held,
         _ => Meaning::Conflict,
     });
-    let meaning = match () {
+    let mut meaning = match () {
         () if chosen.settled.is_none() => Some(Meaning::Undone),
         () if repeats(chosen, Derived::default()) => {
             Some(if chosen.is_applied() { Meaning::Applied } else { Meaning::Rejected })
@@ -140,10 +147,52 @@ pub(super) fn choose(question: &Question, uses: &[Use], exact_lives: bool) -> Op
         () => effect.or(Some(Meaning::Rejected)),
     };
 
+    let mut plain = Vec::new();
+    if says_unpaid(meaning) && uses.len() > 1 && rank(chosen) > 2 {
+        let all = uses.iter().filter(|it| it.took_effect(question)).filter_map(|it| it.settled);
+        let all = Vec::from_iter(all.map(|it| it.0).unique_by(|it| it.id()));
+        if may_lack_some(uses) || (effect.is_none() && pays_a_payee(&all, uses, question)) {
+            meaning = Some(Meaning::Unclear);
+        }
+        if effect.is_none() || meaning == Some(Meaning::Unclear) {
+            plain = all.iter().map(|it| it.id()).collect();
+        }
+    }
+
     // O3. A note loses nothing by a payment, which must stay repeatable after a loss.
     let is_spared = effect.is_some() && question.order.is_some_and(|it| it.action == Action::Note);
-    let is_no = !is_spared && !matches!(meaning, None | Some(Meaning::Applied | Meaning::Held));
-    Some(Choice { index, meaning, is_no, has_paid: effect == Some(Meaning::Applied) })
+    let is_no = !is_spared && says_unpaid(meaning);
+    Some(Choice { index, meaning, is_no, has_paid: effect == Some(Meaning::Applied), plain })
+}
+
+fn says_unpaid(meaning: Option<Meaning>) -> bool {
+    !matches!(meaning, None | Some(Meaning::Applied | Meaning::Held | Meaning::Unclear))
+}
+
+/// Whether a copy has as many paid entries for the key as it keeps.
+fn may_lack_some(uses: &[Use]) -> bool {
+    let applied = uses.iter().filter(|it| it.is_applied());
+    let paid =
+        applied.filter_map(|it| Some((it.wallet, it.settled.filter(|it| !is_note(it.0))?.0.id())));
+    paid.unique().counts_by(|it| it.0).values().any(|&count| count >= MOST_PAID)
+}
+
+/// Whether one of these has paid somebody whom the order, or a rejected use, was to pay.
+fn pays_a_payee(plain: &[&Transfer], uses: &[Use], question: &Question) -> bool {
+    let rejected = uses.iter().filter(|it| !it.is_applied() && it.is_callers(question));
+    let asked = rejected.filter_map(|it| it.settled?.0.action().ok());
+    let asked = asked.chain(question.order.map(|it| it.action.clone()));
+    let asked = Vec::from_iter(asked.flat_map(payees));
+    plain.iter().filter_map(|it| it.action().ok()).flat_map(payees).any(|it| asked.contains(&it))
+}
+
+fn payees(action: Action) -> Vec<WalletId> {
+    let legs = match action {
+        Action::Pay { legs } => legs,
+        Action::Hold { terms } | Action::Settle { terms, .. } => terms.legs,
+        _ => Vec::new(),
+    };
+    legs.iter().map(|it| it.to).collect()
 }
 
 impl Use<'_> {
@@ -175,22 +224,10 @@ impl Use<'_> {
         self.is_applied() && !self.is_note() && self.is_callers(question)
     }
 
-    /// What a payment's main leg gives, and to whom. A fee may stand anywhere, and anybody may bear it.
-    fn credit(&self) -> Option<(WalletId, Currency, u64)> {
+    /// What a payment gives, and to whom.
+    fn credits(&self) -> Option<Vec<(WalletId, Currency, u64)>> {
         let Ok(Action::Pay { legs }) = self.settled?.0.action() else { return None };
-        let weight = |leg: &&Leg| {
-            let (same, others): (Vec<&Leg>, Vec<&Leg>) =
-                legs.iter().partition(|it| it.currency == leg.currency);
-            let gain = |payee: WalletId| -> i128 {
-                let sign = |it: &Leg| i128::from(it.to == payee) - i128::from(it.from == payee);
-                same.iter().map(|it| i128::from(it.amount) * sign(it)).sum()
-            };
-            let ends_exchange = others.iter().any(|it| it.to == leg.from)
-                && others.iter().all(|it| it.from != leg.to)
-                && same.iter().all(|it| gain(it.to) <= gain(leg.to));
-            (ends_exchange, gain(leg.to), leg.amount)
-        };
-        legs.iter().max_by_key(weight).map(|it| (it.to, it.currency, it.amount))
+        Some(legs.iter().map(|it| (it.to, it.currency, it.amount)).collect())
     }
 
     fn claims(&self) -> bool {

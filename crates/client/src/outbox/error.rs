@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use itertools::Itertools;
 use tidewater_protocol::{Receipt, Transfer, TransferError, TransferId, Verified};
 
 use crate::ReadError;
@@ -21,6 +22,13 @@ pub enum OutboxError {
         "transfer {0} used up the reference before the members accepted a loss; this needs a new reference"
     )]
     Undone(TransferId),
+    /// The first has used up the reference. The others were paid under it without an outbox, and may be fees or the payment.
+    #[error(
+        "it is not known whether this was paid: transfer {0} has used up the reference, and these were \
+         paid under it without an outbox: {ids}. Check the wallet's statement before you pay under a new reference",
+        ids = .1.iter().join(", ")
+    )]
+    Unclear(TransferId, Vec<TransferId>),
     /// This order was rejected in a way that leaves the reference free. Correct the cause, and call
     /// again with the same reference.
     #[error("{}; correct that, and try again with the same reference", .0.1.entry().outcome)]

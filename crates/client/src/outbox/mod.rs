@@ -24,6 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use parking_lot::RwLock;
 use tidewater_protocol::{
     Order, Outcome, Receipt, Reference, Signatory, Transfer, Verified, WalletId,
@@ -143,7 +144,7 @@ impl Outbox {
         match self.answer(order, &Scope::default(), true, sign).await? {
             OutboxAnswer::Open(sent, Ok(it)) => Err(OutboxError::Unpaid((sent, it).into()).into()),
             OutboxAnswer::Open(sent, failure) => Ok((sent, failure)),
-            answer => Ok(certain(answer).into_receipt().map(|(sent, it)| (sent, Ok(it)))?),
+            answer => Ok(receipt_in(answer).map(|(sent, it)| (sent, Ok(it)))?),
         }
     }
 
@@ -193,9 +194,7 @@ impl Outbox {
         let request = Request::new(self, order, &Scope::default()).await?;
         request.prepare().await?;
         match request.find_or_draft().await? {
-            Ok(answer) => {
-                certain(answer).into_receipt().map(|(sent, receipt)| Stored::Settled(sent, receipt))
-            }
+            Ok(answer) => receipt_in(answer).map(|(sent, receipt)| Stored::Settled(sent, receipt)),
             Err(draft) => Ok(Stored::New(draft)),
         }
     }
@@ -285,6 +284,16 @@ impl Outbox {
     fn read_timeout(&self) -> Duration {
         self.client.directory().config.read_timeout
     }
+}
+
+/// A receipt has no room for the plain transfers beside it, so the log names them.
+fn receipt_in(answer: OutboxAnswer) -> Result<(Transfer, Verified<Receipt>), OutboxError> {
+    let answer = certain(answer);
+    if !answer.plain_transfers().is_empty() && answer.meaning() != Meaning::Unclear {
+        let ids = answer.plain_transfers().iter().join(", ");
+        tracing::warn!("others were paid under this reference without an outbox, by {ids}");
+    }
+    answer.into_receipt()
 }
 
 /// The answer for a used key, if nothing in the question was derived.

@@ -1,11 +1,13 @@
 """The one place that makes a final answer for a key (sdk/once.md, O1 to O3). It does no I/O."""
 
 import time
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import replace
 from enum import Enum, auto
 from typing import NamedTuple
 
+from ._book_entries import MOST_PAID
 from ._deadline_claims import has_claim
 from .actions import Hold, Leg, Note, Pay, Release, Seize, Settle
 from .proofs import Record
@@ -35,6 +37,7 @@ class Kind(Enum):
     HELD = auto()
     CONFLICT = auto()
     UNDONE = auto()
+    UNCLEAR = auto()
 
 
 class Answer(NamedTuple):
@@ -44,6 +47,8 @@ class Answer(NamedTuple):
     """Whether the use has the order's contents, so that its receipt is the order's."""
     is_kept: bool
     """Whether the folder must have it before the caller does, since a loss could undo it."""
+    plain: tuple[bytes, ...] = ()
+    """The ids of what was paid under the key without an outbox, if the answer names that."""
 
 
 def final_answer(
@@ -65,26 +70,40 @@ def final_answer(
         claims = use.is_carried or record.transfer.order.claims or has_claim(record.transfer)
         if record.paid and claims and is_callers(use):
             return 2
-        if record.paid and is_callers(use) and _credit_of(record) in rejected_credits:
+        if record.paid and is_callers(use) and _credits_of(record) in rejected_credits:
             return 3
         return 5 if _is_veto(record) else 4
 
     if not uses:
         return None
-    rejected = (it for it in uses if it.record and not it.record.receipt.applied and is_callers(it))
-    rejected_credits = {_credit_of(it.record) for it in rejected if it.record} - {None}
+    own = [it.record for it in uses if it.record and is_callers(it)]
+    rejected = [it for it in own if not it.receipt.applied]
+    rejected_credits = set(map(_credits_of, rejected)) - {None}
     use = uses[0] if len(uses) == 1 else min(uses, key=line_of)
+    answer = _judge(use, order, is_repeat(use), is_callers(use))
+    if answer.kind in (Kind.APPLIED, Kind.HELD) or len(uses) == 1 or line_of(use) == 2:
+        return answer
+    # The ledger cannot tell a fee from a corrected payment.
+    plain = {it.transfer.id: it.transfer.order for it in own if it.paid}
+    asked = [it.transfer.order for it in rejected] + ([order] if order else [])
+    is_plain = use.id in plain
+    if _may_lack_some(uses) or (not is_plain and _payees(plain.values()) & _payees(asked)):
+        return Answer(Kind.UNCLEAR, use, is_repeat=False, is_kept=False, plain=tuple(plain))
+    return answer if is_plain else answer._replace(plain=tuple(plain))
+
+
+def _judge(use: Use, order: Order | None, repeats: bool, is_callers: bool) -> Answer:
     if not (record := use.record):
         return Answer(Kind.UNDONE, use, is_repeat=False, is_kept=True)
-    is_look_up, repeats = order is None or is_cancellation(order), is_repeat(use)
+    is_look_up = order is None or is_cancellation(order)
     if repeats and not is_look_up:
         kind = Kind.APPLIED if record.receipt.applied else Kind.REJECTED
     elif record.receipt.applied and not record.paid:
         kind = Kind.CANCELLED
     else:
-        kind = _looked_up(record) if is_look_up and is_callers(use) else Kind.CONFLICT
+        kind = _looked_up(record) if is_look_up and is_callers else Kind.CONFLICT
     is_note = order is not None and isinstance(order.action, Note)
-    loses_nothing = is_note and record.paid and is_callers(use)
+    loses_nothing = is_note and record.paid and is_callers
     return Answer(kind, use, repeats, kind not in (Kind.APPLIED, Kind.HELD) and not loses_nothing)
 
 
@@ -93,26 +112,32 @@ def is_cancellation(order: Order) -> bool:
     return isinstance(order.action, Note) and is_refusal
 
 
-def _credit_of(record: Record) -> tuple[str, str, int] | None:
-    """What a payment's main leg gives to whom. A fee may stand anywhere, and anyone may bear it."""
+def _credits_of(record: Record) -> tuple[tuple[str, str, int], ...] | None:
+    """What a payment gives, and to whom."""
     if not isinstance(action := record.transfer.order.action, Pay):
         return None
-    legs = action.legs
+    return tuple((it.payee, it.currency, it.amount) for it in action.legs)
 
-    def weight(leg: Leg) -> tuple[bool, int, int]:
-        same = [it for it in legs if it.currency == leg.currency]
-        others = [it for it in legs if it.currency != leg.currency]
-        is_bought = any(it.payee == leg.sender for it in others)
-        is_sold = any(it.sender == leg.payee for it in others)
-        gains = {
-            payee: sum(it.amount * ((it.payee == payee) - (it.sender == payee)) for it in same)
-            for payee in (it.payee for it in same)
-        }
-        gain = gains[leg.payee]
-        return is_bought and not is_sold and gain == max(gains.values()), gain, leg.amount
 
-    main = max(reversed(legs), key=weight)
-    return main.payee, main.currency, main.amount
+def _payees(orders: Iterable[Order]) -> set[str]:
+    """In small letters, since a caller may give an address in capitals."""
+    legs = list[Leg]()
+    for action in (it.action for it in orders):
+        if isinstance(action, Pay):
+            legs += action.legs
+        elif isinstance(action, Hold | Settle):
+            legs += action.terms.legs
+    return {it.payee.lower() for it in legs}
+
+
+def _may_lack_some(uses: Sequence[Use]) -> bool:
+    """Whether a copy has as many paid entries for the key as it keeps."""
+    paid = {
+        (wallet, id)
+        for wallet, id, record, _ in uses
+        if record and record.receipt.applied and not isinstance(record.transfer.order.action, Note)
+    }
+    return any(count >= MOST_PAID for count in Counter(wallet for wallet, _ in paid).values())
 
 
 def _looked_up(record: Record) -> Kind:

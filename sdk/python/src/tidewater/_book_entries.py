@@ -17,7 +17,7 @@ _UNPAID, _OPENING = 1 << 63, 1 << 62
 _BY_OUTBOX = 1 << 61
 _HEAD_BYTES = 20
 # Of one key. It bounds the work for a reference that many fees bear.
-_MOST_PAID = 8
+MOST_PAID = 8
 
 
 class Entry(NamedTuple):
@@ -76,7 +76,7 @@ def rank(word: int) -> tuple[bool, int]:
 def worth_keeping(words: Iterable[int]) -> list[int]:
     """Of a key's entries, the first and the first few paid ones."""
     first, *later = sorted(set(words), key=rank)
-    return [first, *[it for it in later if it < _OPENING][: _MOST_PAID - (first < _OPENING)]]
+    return [first, *[it for it in later if it < _OPENING][: MOST_PAID - (first < _OPENING)]]
 
 
 def pack(entries: Iterable[Entry]) -> bytes:

@@ -3,6 +3,7 @@
 Only a key's entry is final. So after any result but "applied", the books are searched anew.
 """
 
+import logging
 import math
 import random
 import time
@@ -13,9 +14,10 @@ from dataclasses import replace
 from ._answers import Answer, Kind, Use, final_answer, is_cancellation
 from ._book_entries import Entry, rank
 from ._deadline_claims import not_claiming
+from ._history import History
 from ._used import Undecided, carried_by, look_up
 from ._wallet_keys import WalletKeys
-from .actions import HELD, Release, Settle
+from .actions import HELD, Release, Seize, Settle
 from .client import Client
 from .errors import Expired, NoReceipt, Refused, Unavailable, UnknownOutcome
 from .proofs import Outcome, Receipt, Record
@@ -27,6 +29,11 @@ _LEAST_LIFETIME_US = 10**6
 # Up to this much is taken off a cut-off, so that a repeat is not the very order that has failed.
 _JITTER_US = 100_000
 _TOO_LATE = Outcome.NO_HOLD, Outcome.HOLD_EXPIRED
+_UNCLEAR = (
+    "it has used up the reference, and these were paid under that without an outbox: {}. It is not "
+    "known whether they are fees, so check the statement before you pay under a new reference"
+)
+_LOG = logging.getLogger(__package__)
 
 
 class Request:
@@ -51,7 +58,7 @@ class Request:
         self.wanted: list[tuple[WalletKeys, Entry]] = []
         """The entries that a search has found, whose records `conclude` needs."""
         self.late_id: bytes | None = None
-        """That of its end of a hold, if that came too late. No book has it yet (O4)."""
+        """That of its late end of a hold (O4), or of an earlier seizure. No book has it yet."""
         now_us, longest_us = client.now_us(), int(client.epochs.newest.max_deadline_ahead_s * 1e6)
         self._lifetime_us = client._lifetimes.lifetime_us(order.deadline_us, now_us, longest_us)
         # No wait moves a deadline that the caller has chosen.
@@ -110,6 +117,9 @@ class Request:
     def conclude(self, records: Mapping[int, Record]) -> bool:
         """Says whether an order is to be signed. `records` has the `wanted` ones, by position."""
         uses = self._uses(records) or self._hold_with_this_key()
+        if not uses and (seizure := self._unentered_seizure()):
+            self.late_id = seizure if self._keep(self.payers, seizure) else None
+            return False
         self._failing_since = math.inf
         if answer := self._answer(uses):
             # Only "applied" cannot have changed since the copy was read.
@@ -158,6 +168,23 @@ class Request:
         is_its_own = hold.transfer.order.reference == self.order.reference
         return [Use(HELD, hold.transfer.id, hold)] if is_its_own else []
 
+    def _unentered_seizure(self) -> bytes | None:
+        """Protocol version 7 entered none without claims. Its issuer's statement has it (O11)."""
+        action, client = self.order.action, self._client
+        if not isinstance(action, Seize) or self._last or client.genesis.committee.enters_seizures:
+            return None
+        issuer = self.payers[0].wallet
+
+        def keep(record: Record) -> bytes | None:
+            order = record.transfer.order
+            is_own = isinstance(order.action, Seize) and order.action.leg.payee == issuer
+            return (
+                record.transfer.id if is_own and order.reference == self.order.reference else None
+            )
+
+        history = History(client._accounts, client.balance(issuer, action.leg.currency), keep)
+        return next(iter(history.since(0)), None)
+
     def _tell(self, answer: Answer, uses: list[Use]) -> None:
         """The folder first gets what a loss could undo (O3), or a later copy could lack (O7)."""
         record, wallets = answer.use.record, {it.wallet for it in uses if it.id == answer.use.id}
@@ -169,8 +196,13 @@ class Request:
         ]
         for payer in () if self.carries_over else self.payers:
             payer.fence_if_lacking(self.order.reference)
-        if self._keep(keepers, answer.use.id):
-            self.ending = answer
+        if not self._keep(keepers, answer.use.id):
+            return
+        self.ending, plain = answer, ", ".join(it.hex() for it in answer.plain)
+        if answer.kind is Kind.UNCLEAR and not self.carries_over:
+            self.ending = UnknownOutcome(answer.use.id, _UNCLEAR.format(plain))
+        elif plain:
+            _LOG.warning("others were paid under this reference without an outbox, by %s", plain)
 
     def _keep(self, keepers: list[WalletKeys], id: bytes) -> bool:
         try:

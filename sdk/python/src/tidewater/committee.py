@@ -28,6 +28,7 @@ class Committee:
         self.has_seals: bool = configuration["version"] > 1
         """Whether it signs seals, and a results root in its handover."""
         self.has_books: bool = configuration["version"] > 6
+        self.enters_seizures: bool = configuration["version"] > 7
         self.keeps_rejections: bool = configuration["version"] > 5
         self.has_bound_passes: bool = configuration["version"] > 5
         self.urls = {canonical(it["governance_key"]): str(it["client_url"]) for it in members}

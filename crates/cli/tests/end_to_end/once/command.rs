@@ -103,6 +103,7 @@ fn answer(step: &Step, Finished { code, output, errors }: &Finished) -> Answer {
         (_, 1) if errors.contains("other contents") || errors.contains("was cancelled") => {
             "conflict"
         }
+        (_, 6) if errors.contains("without an outbox") => "unclear",
         (_, 3) => "rejected",
         (_, 4 | 5) => "unpaid",
         (_, 8) => "hold_ended",

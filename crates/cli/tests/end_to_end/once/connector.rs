@@ -62,6 +62,7 @@ impl Program for Connectors {
             (200, _) if reason == "no_hold" => "hold_ended",
             (200, _) => "rejected",
             (422, _) if reason.contains("another order has ended its hold") => "hold_ended",
+            (422, _) if reason.contains("without an outbox") => "unclear",
             (409, _) => "conflict",
             (422, _) => "unpaid",
             _ => "error",

@@ -138,6 +138,7 @@ fn of_error(error: OutboxError) -> Answer {
         OutboxError::ReferenceInUse(_) | OutboxError::Cancelled(_) => {
             Answer::bare("conflict", error)
         }
+        OutboxError::Unclear(..) => Answer::bare("unclear", error),
         OutboxError::Unpaid(_) => Answer::bare("unpaid", error),
         _ => Answer::bare("error", error),
     }

@@ -95,9 +95,12 @@ fn answer(case: &Value, uses: &[Use], ask: &Value) -> Value {
         derived: Derived { wallets: is_derived("wallets"), memo: is_derived("memo") },
         ..Question::look_up(&wallets, key("K"))
     };
-    let Some(choice) = choose(&question, uses, false) else { return json!(["free", null, false]) };
+    let Some(choice) = choose(&question, uses, false) else {
+        return json!(["free", null, false, []]);
+    };
     let word = choice.meaning.map_or("doubt".into(), |it| format!("{it:?}").to_lowercase());
-    json!([word, choice.index, choice.is_no])
+    let place = |&id| uses.iter().position(|it| it.settled.is_some_and(|it| it.0.id() == id));
+    json!([word, choice.index, choice.is_no, Vec::from_iter(choice.plain.iter().map(place))])
 }
 
 #[test]
@@ -114,7 +117,8 @@ fn each_case_of_the_table_gets_its_answer() {
             age: Duration::ZERO,
         }));
         for ask in case["asks"].as_array().unwrap() {
-            let expected = json!([ask["expect"], ask["by"], ask["kept"]]);
+            let plain = ask.get("plain").cloned().unwrap_or(json!([]));
+            let expected = json!([ask["expect"], ask["by"], ask["kept"], plain]);
             assert_eq!(answer(case, &uses, ask), expected, "{}: {ask}", case["name"]);
             count += 1;
         }

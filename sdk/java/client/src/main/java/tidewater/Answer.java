@@ -1,13 +1,12 @@
 package tidewater;
 
-import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The final answer for a key. Only {@link #to} makes one, and that does no I/O (sdk/once.md, O1 to O3). */
@@ -29,7 +28,9 @@ public final class Answer {
     /** A transfer with other contents has used it up, or one that is not the caller's. */
     CONFLICT,
     /** It was told as a "no", and an accepted loss has undone the cause. */
-    UNDONE
+    UNDONE,
+    /** It is not known: one of the {@link Answer#plainTransfers} may have paid what was asked for. No outbox will pay it. */
+    UNCLEAR
   }
 
   /**
@@ -46,7 +47,7 @@ public final class Answer {
     }
   }
 
-  /** What a payment's main leg gives to whom. */
+  /** What a leg gives to whom. */
   private record Credit(Address payee, Amount amount) {}
 
   private final Kind kind;
@@ -55,8 +56,10 @@ public final class Answer {
   final boolean isRepeat;
   /** Whether the folder must have it before the caller does, since an accepted loss could undo it. */
   final boolean isKept;
+  private final List<TransferId> plainTransfers;
 
-  private Answer(Kind kind, Book.Use use, boolean isRepeat, boolean isKept) {
+  private Answer(Kind kind, Book.Use use, boolean isRepeat, boolean isKept, List<TransferId> plainTransfers) {
+    this.plainTransfers = plainTransfers;
     this.kind = kind;
     this.use = use;
     this.isRepeat = isRepeat;
@@ -72,10 +75,15 @@ public final class Answer {
     return use;
   }
 
+  /** What was paid under the key without an outbox, beside a "no" or an unclear answer. The ledger cannot tell whether those are fees. */
+  public List<TransferId> plainTransfers() {
+    return plainTransfers;
+  }
+
   /** Empty if the key is free. The candidates are in the order of sdk/once.md. */
   static Optional<Answer> to(Question question, List<Candidate> candidates) {
     return choose(candidates, it -> repeats(it.use, question), it -> isCallers(it, question), question.group)
-        .map(it -> judge(it, question));
+        .map(it -> besidePlainTransfers(judge(it, question), it, question, candidates));
   }
 
   /** For a key that is no reference, such as an alias: there a payment counts whatever it bears. */
@@ -94,9 +102,9 @@ public final class Answer {
     }
     Predicate<Candidate> isPaid = it -> it.use.isPaid() && claims(it) && isCallers.test(it);
     var rejected = candidates.stream().filter(it -> !isApplied(it.use) && isCallers.test(it));
-    List<Credit> askedFor = rejected.flatMap(it -> creditOf(it.use).stream()).toList();
+    List<List<Credit>> askedFor = rejected.flatMap(it -> creditsOf(it.use).stream()).toList();
     Predicate<Candidate> paysWhatWasRejected =
-        it -> it.use.isPaid() && isCallers.test(it) && creditOf(it.use).filter(askedFor::contains).isPresent();
+        it -> it.use.isPaid() && isCallers.test(it) && creditsOf(it.use).filter(askedFor::contains).isPresent();
     List<Predicate<Candidate>> lines =
         List.of(
             it -> isApplied(it.use) && repeats.test(it),
@@ -108,36 +116,41 @@ public final class Answer {
     return lines.stream().map(line -> candidates.stream().filter(line).findFirst()).flatMap(Optional::stream).findFirst();
   }
 
-  private static Optional<Credit> creditOf(Book.Use use) {
+  private static Optional<List<Credit>> creditsOf(Book.Use use) {
     var legs = use.record().map(it -> it.transfer().order().action()).filter(it -> it instanceof Action.Pay).map(Action::legs);
-    return legs.map(Answer::mainLeg).map(it -> new Credit(it.to(), it.amount()));
+    return legs.map(all -> all.stream().map(it -> new Credit(it.to(), it.amount())).toList());
   }
 
-  /** A fee may stand anywhere, and anybody may bear it. */
-  private static Leg mainLeg(List<Leg> legs) {
-    Comparator<Leg> weight =
-        Comparator.<Leg, Boolean>comparing(it -> endsExchange(it, legs))
-            .thenComparing(it -> gainOfPayee(it, legs))
-            .thenComparing(it -> it.amount().minorUnits());
-    return legs.stream().reduce((one, later) -> weight.compare(one, later) > 0 ? one : later).orElseThrow();
-  }
-
-  private static boolean endsExchange(Leg leg, List<Leg> legs) {
-    List<Leg> others = legs.stream().filter(it -> !it.amount().currency().equals(leg.amount().currency())).toList();
-    return others.stream().anyMatch(it -> it.to().equals(leg.from()))
-        && others.stream().noneMatch(it -> it.from().equals(leg.to()))
-        && legs.stream().allMatch(it -> others.contains(it) || gainOfPayee(it, legs).compareTo(gainOfPayee(leg, legs)) <= 0);
-  }
-
-  private static BigInteger gainOfPayee(Leg leg, List<Leg> legs) {
-    BigInteger gain = BigInteger.ZERO;
-    for (Leg it : legs) {
-      if (it.amount().currency().equals(leg.amount().currency())) {
-        gain = it.to().equals(leg.to()) ? gain.add(it.amount().minorUnits()) : gain;
-        gain = it.from().equals(leg.to()) ? gain.subtract(it.amount().minorUnits()) : gain;
-      }
+  /** The ledger cannot tell a fee from a corrected payment. */
+  private static Answer besidePlainTransfers(Answer answer, Candidate chosen, Question question, List<Candidate> all) {
+    boolean isPlain = chosen.use.isPaid() && isCallers(chosen, question);
+    boolean standsAnyway = answer.kind == Kind.APPLIED || answer.kind == Kind.HELD || isPlain && claims(chosen);
+    if (standsAnyway || all.size() < 2) {
+      return answer;
     }
-    return gain;
+    List<Book.Use> own = all.stream().filter(it -> isCallers(it, question)).map(Candidate::use).toList();
+    List<Book.Use> plain = own.stream().filter(Book.Use::isPaid).toList();
+    List<TransferId> ids = plain.stream().map(Book.Use::id).distinct().toList();
+    var asked = Stream.concat(own.stream().filter(it -> !isApplied(it)).map(Answer::orderOf), question.order.stream());
+    List<Address> payees = asked.flatMap(Answer::payeesOf).toList();
+    if (mayLackSome(all) || !isPlain && plain.stream().map(Answer::orderOf).flatMap(Answer::payeesOf).anyMatch(payees::contains)) {
+      return new Answer(Kind.UNCLEAR, answer.use, false, false, ids);
+    }
+    return isPlain ? answer : new Answer(answer.kind, answer.use, answer.isRepeat, answer.isKept, ids);
+  }
+
+  private static Stream<Address> payeesOf(Order order) {
+    Action action = order.action();
+    HoldTerms terms = action instanceof Action.Hold hold ? hold.terms() : action instanceof Action.Settle end ? end.terms() : null;
+    List<Leg> legs = terms != null ? terms.legs() : action instanceof Action.Pay pay ? pay.legs() : List.of();
+    return legs.stream().map(Leg::to);
+  }
+
+  /** Whether a copy has as many paid entries for the key as it keeps. */
+  private static boolean mayLackSome(List<Candidate> all) {
+    var paid = all.stream().filter(it -> isApplied(it.use) && !it.use.isNote());
+    var ids = paid.collect(Collectors.groupingBy(Candidate::wallet, Collectors.mapping(it -> it.use.id(), Collectors.toSet())));
+    return ids.values().stream().anyMatch(it -> it.size() >= KeyIndex.MOST_PAID);
   }
 
   private static Answer judge(Candidate chosen, Question question) {
@@ -156,7 +169,7 @@ public final class Answer {
     }
     boolean isNote = question.order.filter(it -> it.action() instanceof Action.Note).isPresent();
     boolean losesNothing = isNote && use.isPaid() && isCallers(chosen, question);
-    return new Answer(kind, use, isRepeat, kind != Kind.APPLIED && kind != Kind.HELD && !losesNothing);
+    return new Answer(kind, use, isRepeat, kind != Kind.APPLIED && kind != Kind.HELD && !losesNothing, List.of());
   }
 
   private static Kind lookedUp(Book.Use use) {

@@ -107,6 +107,11 @@ public final class Book {
     return !copy.search(List.of(key)).used().isEmpty();
   }
 
+  /** The keys for which the folder has an answer. Those stay used up after an accepted loss. */
+  public Set<Reference> keptKeys() throws IOException {
+    return told.keys();
+  }
+
   /** Whether an accepted loss has undone entries that this object's searches could have found. */
   public boolean hasLostEntries() {
     return copy.hasLostEntries();

@@ -69,8 +69,8 @@ final class CarryOver {
     }
   }
 
-  /** The end of a hold that came too late enters no book, so the folder and a note keep it (O4). */
-  void keepLateEnd(Reference key, TransferId id) throws IOException, InterruptedException {
+  /** The late end of a hold enters no book (O4), nor did some seizures (O11). So the folder and a note keep it. */
+  void keepUnentered(Reference key, TransferId id) throws IOException, InterruptedException {
     book.told.add(Map.of(key, id.bytes()));
     if (!noteAll(List.of(key)) && retryNanos == null) {
       retryNanos = System.nanoTime() + RETRY_NANOS;

@@ -41,6 +41,7 @@ final class Committee {
 
   private final boolean hasSeals;
   final boolean hasBooks;
+  final boolean entersSeizures;
   final boolean keepsRejections;
   final boolean hasBoundPasses;
   private final List<Bytes> keys = new ArrayList<>();
@@ -64,6 +65,7 @@ final class Committee {
     this.epoch = epoch;
     hasSeals = Json.number(configuration.path("version")) > 1;
     hasBooks = Json.number(configuration.path("version")) > 6;
+    entersSeizures = Json.number(configuration.path("version")) > 7;
     keepsRejections = Json.number(configuration.path("version")) > 5;
     hasBoundPasses = Json.number(configuration.path("version")) > 5;
     for (JsonNode member : configuration.path("validators")) {

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** By key, the words of its first entry and of its first few paid ones. */
 final class KeyIndex {
   /** It bounds the work for a reference that many fees bear. */
-  private static final int MOST_PAID = 8;
+  static final int MOST_PAID = 8;
 
   private final Map<UUID, Long> firsts = new HashMap<>();
   /** Few keys have any. */

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tidewater.Answer.Candidate;
@@ -144,13 +145,27 @@ final class Payment {
     try {
       awaitEntry(group);
       if (!hits.isEmpty()) {
-        return patiently(this::answer);
+        return withPlainTransfersNamed(patiently(this::answer));
       }
       var only = new Candidate(keys.keySet().iterator().next().wallet, new Use(holdWithItsKey.or(() -> last.record()).orElseThrow()), false);
       return Answer.to(questionAbout(order.reference()), List.of(only)).orElseThrow();
     } finally {
       lock.unlock();
     }
+  }
+
+  /** A receipt has no room for them, so the log names them beside a "no". */
+  private Answer withPlainTransfersNamed(Answer answer) throws NoReceiptException {
+    String ids = String.join(", ", answer.plainTransfers().stream().map(TransferId::toString).toList());
+    if (answer.kind() == Kind.UNCLEAR && !isCarrying) {
+      throw new NoReceiptException.Unknown(
+          answer.use().id(),
+          "it has used up the reference, and these were paid under that without an outbox: " + ids
+              + ". It is not known whether they are fees, so check the statement before you pay under a new reference");
+    } else if (!ids.isEmpty()) {
+      System.getLogger("tidewater").log(System.Logger.Level.WARNING, "others were paid under this reference without an outbox, by " + ids);
+    }
+    return answer;
   }
 
   /** Returns once a key is used up. */
@@ -199,10 +214,14 @@ final class Payment {
         return;
       }
       List<Claim> claims = patiently(this::search);
+      if (hits.isEmpty() && last == null && order.action() instanceof Action.Seize seizure && !client.genesis().committee().entersSeizures) {
+        patiently(() -> carryEarlier(seizure));
+        claims = patiently(this::search);
+      }
       if (hits.isEmpty() && (last == null || isWorthAnotherSignature())) {
         send(claims);
       } else if (hits.isEmpty() && (last.is(Outcome.NO_HOLD) || last.is(Outcome.HOLD_EXPIRED))) {
-        keys.keySet().iterator().next().carryOver.keepLateEnd(order.reference(), last.transfer.id());
+        keys.keySet().iterator().next().carryOver.keepUnentered(order.reference(), last.transfer.id());
         patiently(this::search);
       }
     } catch (NoReceiptException | IOException | RuntimeException error) {
@@ -211,6 +230,18 @@ final class Payment {
       failure = new NoReceiptException.Unknown(order.signedBy().id());
       throw interrupted;
     }
+  }
+
+  /** Protocol version 7 entered no seizure without claims. Its issuer's statement has it, as a credit (O11). */
+  private boolean carryEarlier(Action.Seize seizure) throws IOException, InterruptedException {
+    Address issuer = seizure.leg().to();
+    Predicate<Order> isEarlier =
+        it -> it.reference().equals(order.reference()) && it.action() instanceof Action.Seize other && other.leg().to().equals(issuer);
+    var found = client.search(issuer, seizure.leg().amount().currency(), Instant.EPOCH, it -> isEarlier.test(it.transfer().order()));
+    if (!found.isEmpty()) {
+      keys.keySet().iterator().next().carryOver.keepUnentered(order.reference(), found.get(0).transfer().id());
+    }
+    return !found.isEmpty();
   }
 
   /** A hold owns its reference. Every desk would give that one, and get the first desk's receipt. */

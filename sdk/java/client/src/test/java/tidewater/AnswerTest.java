@@ -62,6 +62,8 @@ class AnswerTest {
           List.of(ask.get("expect").asText(), ask.path("by").asInt(-1), ask.get("kept").asBoolean()),
           answer.map(it -> List.of(it.kind().name().toLowerCase(Locale.ROOT), uses.indexOf(it.use()), it.isKept)).orElse(List.of("free", -1, false)),
           ask.toString());
+      var plain = Scenario.items(ask.path("plain")).map(it -> uses.get(it.asInt()).id()).toList();
+      assertEquals(plain, answer.map(Answer::plainTransfers).orElse(List.of()), ask.toString());
     }
   }
 

@@ -24,30 +24,44 @@ public final class Localnet implements AutoCloseable {
   private final DatagramSocket claim;
   private Process process;
   private final List<ProcessHandle> validators = new ArrayList<>();
+  private final List<Process> nodes = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
   private int amendments;
 
   public Localnet(Path folder, String... options) throws IOException {
-    this(folder, claimPorts(), options);
+    this(folder, claimPorts(), true, options);
   }
 
   /** One that a release has stored, with the ports in its genesis. `localnet` raises its protocol version. */
   public static Localnet ofSample(Path folder, String name, int firstPort) throws IOException, InterruptedException {
+    return ofSample(folder, name, firstPort, true);
+  }
+
+  /** Unless it {@code raises} the version, its four validators run by themselves, and may not be ready yet. */
+  public static Localnet ofSample(Path folder, String name, int firstPort, boolean raises) throws IOException, InterruptedException {
     String archive = ROOT.resolve("samples/old/" + name + ".tar.xz").toString();
     run(new ProcessBuilder("tar", "--no-same-owner", "-xf", archive, "-C", folder.toString()));
     while (true) {
       try {
-        return new Localnet(folder, new DatagramSocket(firstPort, InetAddress.getByName("127.0.0.1")));
+        return new Localnet(folder, new DatagramSocket(firstPort, InetAddress.getByName("127.0.0.1")), raises);
       } catch (BindException taken) {
         Thread.sleep(500);
       }
     }
   }
 
-  private Localnet(Path folder, DatagramSocket claim, String... options) throws IOException {
+  private Localnet(Path folder, DatagramSocket claim, boolean raises, String... options) throws IOException {
     this.folder = folder;
     this.claim = claim;
-    start(options);
+    if (raises) {
+      start(options);
+    }
+    for (int index = 0; !raises && index < 4; index++) {
+      String config = "localnet/validator-" + index + "/node.toml";
+      var node = tidewater("node", "--exit-with-stdin", "--confirm-date", "--config", config);
+      node.environment().put("RUST_LOG", "warn");
+      nodes.add(node.redirectOutput(ProcessBuilder.Redirect.DISCARD).start());
+    }
     genesis = Genesis.load(folder.resolve("localnet/genesis.json"));
   }
 
@@ -165,8 +179,9 @@ public final class Localnet implements AutoCloseable {
   @Override
   public void close() {
     clients.forEach(Client::close);
-    process.destroy();
-    process.onExit().join();
+    List<Process> all = process == null ? nodes : List.of(process);
+    all.forEach(Process::destroy);
+    all.forEach(it -> it.onExit().join());
     claim.close();
   }
 }

@@ -56,6 +56,8 @@ class OnceTest extends NetworkTest {
         return Answer.of("conflict");
       } catch (NoReceiptException.Refused refused) {
         return Answer.of(refused.reason().equals("no_hold") ? "hold_ended" : "unpaid");
+      } catch (NoReceiptException.Unknown unknown) {
+        return Answer.of(unknown.getMessage().contains("without an outbox") ? "unclear" : "error");
       } catch (NoReceiptException.Expired notSoFar) {
         return Answer.of("unpaid");
       }

@@ -2,8 +2,6 @@ package tidewater.iso20022;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,9 +21,7 @@ import tidewater.iso20022.EarlierList.Entry;
  */
 final class EarlierPayments {
   private static final String MAY_HAVE_LOST_ITS_UETR = "an older gateway had these details with a UETR; give it that one or, if it is new, a new one";
-  private static final String MAY_HAVE_OTHER_IDS = "an older gateway had these details; give it its old ids or, if it is new, new ids and a later date";
-  /** How long before its payment a transaction is taken to be dated, at most. Each day costs a few hashes. */
-  private static final int LIKELY_AGE_DAYS = 31;
+  private static final String MAY_HAVE_OTHER_IDS = "an older gateway had these details; give it its old ids or, if it is new, a new TxId and a later date";
 
   private final Bank bank;
   private final Books books;
@@ -73,19 +69,9 @@ final class EarlierPayments {
     } else if (Instruction.standIns(transaction, "PmtId/TxId", "PmtId/EndToEndId").contains(it.reference())) {
       return true;
     }
-    // Without a date to end it, one payment would hold that amount between those accounts for ever.
+    // Without a TxId, nothing shows that it has not lost the one that was paid.
     return bank.memos().mayHaveItsTerms(copy, it.reference(), it.memo(), it.hasUetr())
-        && (it.hasUetr()
-            || !Conditions.isDatedAfter(transaction, it.time())
-            || !copy.ids().hasTransaction() && bank.memos().hasItsEndToEndId(copy, it.reference(), it.memo(), likelyDates(it, transaction)));
-  }
-
-  /** How it may have spelt its date: not at all, or as a day near its payment, with the offset of the copy's or none. */
-  private static List<String> likelyDates(Precedent it, Part copy) {
-    LocalDate paid = LocalDate.ofInstant(it.time(), ZoneOffset.UTC);
-    var offsets = Stream.of("", "Z", Instruction.date(copy).replaceFirst("^[0-9-]{10}", "")).distinct().toList();
-    var days = paid.minusDays(LIKELY_AGE_DAYS).datesUntil(paid.plusDays(2));
-    return Stream.concat(Stream.of(""), days.flatMap(day -> offsets.stream().map(offset -> day + offset))).toList();
+        && (it.hasUetr() || !copy.ids().hasTransaction() || !Conditions.isDatedAfter(transaction, it.time()));
   }
 
   /** A shelf says which ids its payments have, so that thousands with one EndToEndId need not meet each other. */

@@ -209,13 +209,6 @@ final class Memo {
     return hidesItsTerms(copy, reference, memo) || agreesButFor(ignored.collect(Collectors.toSet()), copy, reference, memo);
   }
 
-  /** For a memo without ids, of a payment without a UETR. It has one hash of the EndToEndId and the date. */
-  boolean hasItsEndToEndId(Copy copy, String reference, Bytes memo, List<String> dates) {
-    var ids = Instruction.texts(copy.transaction(), "PmtId/EndToEndId").flatMap(it -> Stream.of(it, Instruction.composed(it), Spelling.plain(it)));
-    var terms = ids.distinct().filter(Instruction::isProvided).flatMap(id -> dates.stream().map(date -> Instruction.composed(id + "\n" + date)));
-    return hasTag(memo, reference, ID_PLACE, terms);
-  }
-
   boolean mayHaveItsSum(Copy copy, String reference, Bytes memo) {
     var ignored = IntStream.range(CURRENCY_PLACE + 1, MOST_TAGS).boxed();
     return hidesItsTerms(copy, reference, memo) || agreesButFor(ignored.collect(Collectors.toSet()), copy, reference, memo);

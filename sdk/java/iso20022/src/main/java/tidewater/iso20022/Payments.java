@@ -42,6 +42,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
   private final List<Item> items;
   private final Aliases aliases;
   private final Marks marks;
+  private final UnmarkedRejections unmarked;
   private final Notices notices;
   private final Likeness likeness;
   private final Clocks clocks;
@@ -78,6 +79,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
     this.items = transactions.parallelStream().map(it -> Item.of(it, bank.memos())).toList();
     this.aliases = new Aliases(books, new EarlierPayments(bank, books, items.stream().map(Item::copy).toList()));
     this.marks = new Marks(bank, books);
+    this.unmarked = new UnmarkedRejections(bank, books);
     this.notices = new Notices(bank, books);
     this.likeness = new Likeness(bank);
     this.clocks = new Clocks(bank);
@@ -87,6 +89,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
   List<Status> settle(Batch batch) throws IOException, InterruptedException {
     books.catchUp();
     books.carryOver();
+    unmarked.list();
     var places = new ArrayList<Integer>();
     var ended = new ArrayList<Status>();
     for (boolean isSound : List.of(true, false)) {
@@ -237,6 +240,8 @@ final class Payments implements Batch.Starter<Payments.Item> {
     bank.memos().checkIsSecret();
     if (marks.stopThePaymentOf(copy)) {
       return Settlement.ended(Status.pending(Refusal.MAY_REPEAT));
+    } else if (unmarked.stopThePaymentOf(copy)) {
+      return Settlement.ended(Status.pending(UnmarkedRejections.OBJECTION));
     }
     boolean isShown = bank.payer().asks(legs.get(legs.size() - 1).to());
     Optional<Details> details = isShown ? Optional.of(Details.of(copy, bank.memos())) : Optional.empty();
@@ -312,6 +317,7 @@ final class Payments implements Batch.Starter<Payments.Item> {
       case APPLIED -> judgeByPayment(item, record.orElseThrow());
       case REJECTED, CANCELLED -> judgeByRejection(item, record.orElseThrow());
       case UNDONE -> judgeAfterALoss(item);
+      case UNCLEAR -> doubt(item, Refusal.PAID_PLAINLY);
       case HELD, CONFLICT -> answer.use().isPaid() ? judgeByOutsider(item, record.orElseThrow()) : judgeByRejection(item, record.orElseThrow());
     };
   }

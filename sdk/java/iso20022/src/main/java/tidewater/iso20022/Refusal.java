@@ -8,6 +8,7 @@ record Refusal(String reason, String detail) {
   static final String MAY_REPEAT = "it may repeat one that was rejected; to pay it, give it only new ids";
   static final String KEY_IS_PAID = "its id is paid, with other details; give it as then or, if it is another payment, only new ids";
   static final String KEY_IS_TAKEN = "a hold or another program's transfer has its id; unless that pays it, give it only new ids";
+  static final String PAID_PLAINLY = "a transfer without an outbox has this UETR, and may have paid it; check the statement";
   static final Refusal REJECTED_BEFORE = new Refusal(Status.NARRATIVE, WAS_REJECTED);
   static final Refusal UETR_IN_USE = new Refusal("AM05", "this UETR was cancelled, or used for another payment");
   static final Refusal TOO_LATE = new Refusal("TM01", "its time to settle has passed");

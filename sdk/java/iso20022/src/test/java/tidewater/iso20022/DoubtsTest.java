@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewater.Bytes;
-import tidewater.ExpectedFailure;
 import tidewater.Order;
 import tidewater.Outbox;
 import tidewater.Reference;
@@ -214,17 +213,16 @@ class DoubtsTest extends GatewayFixture {
       copies.add(paid.with("TxId", "").with("UETR", first.equals("UETR") ? "" : NEW).with("times", LATER));
     }
     assertAllPending(copies.toArray(Form[]::new));
-    assertEquals(List.of("RJCT TM01"), give("", copies.get(1).with("EndToEndId", NEW)), "only new ids and a later date");
+    assertEquals(List.of("RJCT TM01"), give("", copies.get(1).with("EndToEndId", NEW).with("TxId", NEW)), "only a new TxId and a later date");
   }
 
-  /** Its memo has one hash of the EndToEndId and the date, and only the likely dates are tried. */
+  /** Its memo has one hash of the EndToEndId and the date, so the two cannot be compared. */
   @Test
   void aLaterDateFreesNoCopyOfSuchAPaymentThatWasDatedLongBefore() throws Exception {
     useAWalletWithoutABook();
     Form paid = Form.withIds("TxId", "EndToEndId").with("times", date(-60, ""));
     payWithoutClaims(paid, 5);
-    var statuses = give("", paid.with("TxId", "").with("times", LATER));
-    ExpectedFailure.expectFailure("listed-28", "RJCT TM01", () -> assertEquals(List.of("PDNG NARR"), statuses));
+    assertAllPending(paid.with("TxId", "").with("times", LATER));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package tidewater.iso20022;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewater.Amount;
-import tidewater.ExpectedFailure;
 import tidewater.Genesis;
 import tidewater.Localnet;
 import tidewater.Order;
@@ -100,8 +98,11 @@ class ReleasesTest extends GatewayFixture {
   void whatGotAm05AndHasNoIdButItsUetrIsNotPaidInAnotherSpellingAfterALoss() throws Exception {
     loseAllThatA2ceeff6Paid();
     List<String> old = oldTransactions();
-    var statuses = run(WILLING + "gateway", List.of(old.get(old.size() - 1).replace("ł", "l")));
-    ExpectedFailure.expectFailure("swift-9", "is paid", () -> assertNotEquals(List.of("ACSC NARR"), statuses, "what got AM05 is paid"));
+    String copy = old.get(old.size() - 1).replace("ł", "l");
+    for (int run = 0; run < 2; run++) {
+      assertEquals(List.of("PDNG NARR"), run(WILLING + "gateway", List.of(copy)), "what got AM05 is paid");
+    }
+    assertEquals(List.of("ACSC NARR"), run(WILLING + "gateway", List.of(copy.replace("NOTPROVIDED", "NEW-1"))));
   }
 
   /** The late orders are as a gateway of that release makes them, from a folder of its own. */
