@@ -112,6 +112,7 @@ impl Watchlist {
         let mut left = self.store.missing().await?;
         left.retain(|wallet, _| wallets.contains(wallet));
         left.values_mut().for_each(|it| it[1] = it[1].min(since));
+        self.store.shorten_missing(&left).await?;
         let left = those_that_may_have_moved(&left, payer).await?;
         wallets.retain(|it| !left.contains_key(it));
         Ok(self.store.note_proven(&wallets).await?)
@@ -190,6 +191,15 @@ impl Store {
             "SELECT wallet, since, until FROM missing WHERE wallet IN (SELECT wallet FROM unproven) GROUP BY wallet",
         )
         .await
+    }
+
+    /// An acknowledgement must not leave out what a call has asked for.
+    async fn shorten_missing(&self, shorter: &Stretches) -> sqlx::Result<()> {
+        for (wallet, [_, until]) in shorter {
+            let update = query("UPDATE missing SET until = $1 WHERE wallet = $2 AND until > $1");
+            self.write(update.bind(until.0.cast_signed()).bind(wallet.to_string())).await?;
+        }
+        Ok(())
     }
 
     async fn stretches(&self, select: &'static str) -> sqlx::Result<Stretches> {

@@ -466,3 +466,16 @@ fn a_gap_that_an_earlier_release_has_left_stops_the_feed() {
     assert_eq!(connector.call("watched", Some(json!({ "wallets": [carol], "from": 1 }))).0, 200);
     wait_for(&connector, &["5.00", "1.00", "7.00"]);
 }
+
+#[test]
+fn an_acknowledgement_leaves_out_nothing_that_its_call_asks_for() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    after_a_credit_to(&folder, CAROL, "");
+    pay(&folder, CAROL, "7");
+    let connector = with_carol(&folder, "");
+    wait_for_a_stop(&connector, "watched/unproven");
+    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 3, "acknowledge": 0 });
+    assert_eq!(connector.call("watched", Some(body)).0, 200);
+    wait_for(&connector, &["1.00", "7.00"]);
+}
