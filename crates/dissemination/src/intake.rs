@@ -50,6 +50,8 @@ struct Account {
     last_push: (Uptime, Duration),
     /// The least age at which a push has come. It holds the difference between our clocks.
     least_age: Duration,
+    /// How old its pings look. They wait behind no batch, so this follows a step of either clock.
+    ping_age: Duration,
 }
 
 impl Intake {
@@ -64,6 +66,7 @@ impl Intake {
             banned_until: Uptime(0),
             last_push: Default::default(),
             least_age: Duration::MAX,
+            ping_age: Duration::ZERO,
         };
         let own_rooms_bytes = limits.config.intake_bytes / 4;
         Self {
@@ -126,13 +129,17 @@ impl Intake {
     /// Notes whether a push has waited on its way, which takes half of `round_trip` (D2).
     pub fn note_arrival(&mut self, step: &Step, header: &BatchHeader, round_trip: Duration) {
         let age = step.clocks.ledger.since(header.not_before);
-        let Account { least_age, last_push, last_date, .. } =
+        let Account { least_age, ping_age, last_push, last_date, .. } =
             &mut self.authors[header.author.as_usize()];
         *least_age = age.min(*least_age);
         // An older one is a copy that we have asked for (D10).
         if *last_date < header.not_before {
-            *last_push = (step.now, age.saturating_sub(round_trip.max(*least_age)));
+            *last_push = (step.now, age.saturating_sub(round_trip.max(*least_age).max(*ping_age)));
         }
+    }
+
+    pub fn set_ping_age(&mut self, author: ValidatorIndex, age: Duration) {
+        self.authors[author.as_usize()].ping_age = age;
     }
 
     /// How long the last pushes of half of the live authors had waited on their way. Liars are too

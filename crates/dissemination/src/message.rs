@@ -1,5 +1,7 @@
 //! What validators say to each other about batches.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
     Batch, BatchDigest, BatchHeader, Bundle, BundleDigest, Height, Lane, Signature, Transfer, codec,
@@ -38,12 +40,32 @@ pub enum Message {
 }
 
 /// One validator's window for one author (D4).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grant {
     /// The last block that the sender has committed.
     pub height: Height,
     /// The most that the author may have in batches that were not ordered by then.
     pub window_bytes: u64,
+    /// Whether the sender is short of CPU just now (D24).
+    pub is_strained: bool,
+}
+
+/// On the wire, the top bit of a grant's height says that its sender is strained. A release that
+/// knows no such flag never sets it, and takes it to mean that the sender is not behind.
+const STRAINED: u64 = 1 << 63;
+
+impl BorshSerialize for Grant {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flag = if self.is_strained { STRAINED } else { 0 };
+        (self.height.0 & !STRAINED | flag, self.window_bytes).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Grant {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (word, window_bytes) = <(u64, u64)>::deserialize_reader(reader)?;
+        Ok(Self { height: Height(word & !STRAINED), window_bytes, is_strained: word >= STRAINED })
+    }
 }
 
 /// The sender's signature on a bundle.

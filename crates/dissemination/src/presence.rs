@@ -66,14 +66,20 @@ impl Presence {
     /// (D22). Anyone can answer pings, so under load only those count whose word orders batches.
     /// Without load the silent count too, since they may be between two pings.
     pub fn is_needed(&self, now: Uptime, limits: &Limits) -> bool {
+        let takes_part = self.takes_part(now, limits);
+        let others = limits.peers().filter(|&peer| takes_part(peer));
+        let spare = (limits.size - self.quorum) / 4;
+        self.has_heard_a_period && !limits.is_guest() && others.count() < self.quorum + spare
+    }
+
+    /// Which peers count for that.
+    pub fn takes_part(&self, now: Uptime, limits: &Limits) -> impl Fn(ValidatorIndex) -> bool {
         let newest = self.vouched_at.iter().max().copied().unwrap_or_default();
-        let others = limits.peers().filter(|&peer| {
+        move |peer| {
             let vouches = newest.since(self.vouched_at[peer.as_usize()]) < limits.horizon;
             let is_heard = now < self.heard_until[peer.as_usize()];
             if limits.is_busy() { self.is_live(now, peer) && vouches } else { is_heard }
-        });
-        let spare = (limits.size - self.quorum) / 4;
-        self.has_heard_a_period && !limits.is_guest() && others.count() < self.quorum + spare
+        }
     }
 
     pub fn set_banned(&mut self, banned: &SignerSet) {

@@ -11,6 +11,8 @@ use tidewater_protocol::ValidatorIndex;
 const SLOW_MARGIN: Duration = Duration::from_millis(20);
 /// An average covers about this many pings.
 const AVERAGED_PINGS: u32 = 10;
+/// After so many pings at most, a member that has been spared work must show again that it is slow.
+const MOST_SPARED_PINGS: u32 = 120;
 
 /// What each author's batches took here since the last ping.
 #[derive(Debug, Default)]
@@ -47,7 +49,8 @@ impl Delays {
 pub(crate) struct Average {
     /// If it has ever had one. A ping without a delay counts as zero.
     pub delay: Option<Duration>,
-    was_slow: bool,
+    /// For so many more pings it is taken to be quicker only for being spared work.
+    spared_pings: u32,
 }
 
 impl Average {
@@ -62,12 +65,21 @@ impl Average {
     /// L12: by how much it is too slow. So under half are, whatever anyone says. One that is spared
     /// work becomes quicker for that alone, and so must come nearer to the median to get it back.
     pub fn excess(&self, median: Duration) -> Duration {
-        let limit = median * if self.was_slow { 1 } else { 2 } + SLOW_MARGIN;
+        let limit = median * if self.spared_pings > 0 { 1 } else { 2 } + SLOW_MARGIN;
         self.delay.unwrap_or_default().saturating_sub(limit)
     }
 
+    /// That allowance is earned ping by ping, and lapses. Or one bad moment would hold a member that is just a little slower than
+    /// most for good, and only in the eyes of those who saw that moment.
     pub fn judge(&mut self, median: Duration) {
-        self.was_slow = !self.excess(median).is_zero();
+        let is_slow_anyway = !Self { spared_pings: 0, ..*self }.excess(median).is_zero();
+        self.spared_pings = if is_slow_anyway {
+            (self.spared_pings + AVERAGED_PINGS).min(MOST_SPARED_PINGS)
+        } else if self.excess(median).is_zero() {
+            0
+        } else {
+            self.spared_pings - 1
+        };
     }
 }
 

@@ -50,6 +50,8 @@ pub(crate) struct LeaderWatch {
     led_since: Option<Uptime>,
     /// The heights voted for and not yet proven final, and when.
     awaiting_commit: VecDeque<(Height, Uptime)>,
+    /// When a block last became final.
+    final_at: Uptime,
     /// Of which round each validator last complained, and when.
     complaints: BTreeMap<ValidatorIndex, (Round, Uptime)>,
     /// Since when the leader should have known that someone gave up the round.
@@ -69,8 +71,10 @@ impl LeaderWatch {
     /// The next round has begun. Closing a round must not rid a leader of the complaints against
     /// it, nor of blocks that are not final, nor of the duty to keep block time moving.
     pub fn on_new_round(&mut self, view: &View) {
-        let Self { first_round, draw, awaiting_commit, complaints, .. } = std::mem::take(self);
-        *self = Self { first_round, draw, awaiting_commit, complaints, ..Self::default() };
+        let Self { first_round, draw, awaiting_commit, final_at, complaints, .. } =
+            std::mem::take(self);
+        *self =
+            Self { first_round, draw, awaiting_commit, final_at, complaints, ..Self::default() };
         let certified = view.safety.certified();
         self.on_progress(certified.timestamp + view.timing.step(), view);
         if certified.draw != draw {
@@ -97,7 +101,8 @@ impl LeaderWatch {
         self.progressed_at = self.progressed_at.max(credited);
     }
 
-    pub fn on_final(&mut self, height: Height) {
+    pub fn on_final(&mut self, height: Height, now: Uptime) {
+        self.final_at = now;
         self.awaiting_commit.retain(|(voted, _)| *voted > height);
     }
 
@@ -225,7 +230,9 @@ impl LeaderWatch {
     fn progress_deadline(&self, timeout: Duration, pool: &Pool, view: &View) -> Uptime {
         let is_unopened = view.tip().block.round < view.round;
         let pause = if is_unopened { Duration::ZERO } else { view.timing.idle_interval() };
-        let awaited = [self.oldest_vote_at(), pool.stater.unanswered_since()];
+        // While blocks go on becoming final, a late one only queues behind them at a slow voter.
+        let voted_at = self.oldest_vote_at().map(|at| self.final_at.clamp(at, at + timeout));
+        let awaited = [voted_at, pool.stater.unanswered_since()];
         awaited.into_iter().flatten().fold(self.progressed_at + pause, Uptime::min) + timeout
     }
 

@@ -73,7 +73,11 @@ impl Story {
             Served { batches: vec![batch.clone()], lacking: vec![digest] },
             HandOff(Parcel { number: 7, transfers: batch.transfers().take(1).collect() }),
             Decline(7),
-            Grant(tidewater_dissemination::Grant { height: Height(7), window_bytes: 1 << 20 }),
+            Grant(tidewater_dissemination::Grant {
+                height: Height(7),
+                window_bytes: 1 << 20,
+                is_strained: false,
+            }),
         ];
         messages.map(Message::Dissemination).into()
     }

@@ -219,9 +219,7 @@ fn c4_liars_that_ask_for_old_blocks_do_not_fill_a_thin_link() {
 #[test]
 fn d22_a_member_whose_syncs_are_late_still_gets_whole_under_load() {
     let widenings = [Widening::Turns, Widening::SlowSyncs];
-    tidewater_testkit::expect_failure("campaign-43", "validator 1 is not whole 90s", || {
-        passing(1, |_| Scenario::widened(5, 41_000_036, widenings.into()));
-    });
+    passing(1, |_| Scenario::widened(5, 41_000_036, widenings.into()));
 }
 
 #[test]

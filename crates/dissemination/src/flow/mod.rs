@@ -4,6 +4,7 @@
 mod controller;
 mod execution;
 mod grants;
+mod strain;
 #[cfg(test)]
 mod tests;
 
@@ -11,3 +12,4 @@ pub use self::controller::Controller;
 pub(crate) use self::execution::Execution;
 pub use self::execution::ExecutionLag;
 pub(crate) use self::grants::{Granter, Grants};
+pub(crate) use strain::Strain;

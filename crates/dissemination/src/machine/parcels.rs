@@ -9,7 +9,8 @@ use crate::{Message, Parcel};
 
 impl Dissemination {
     /// Nothing in a parcel is decoded until it has its room and its sender's turn at a worker.
-    /// No grant covers its check, so it is declined while our own work queues.
+    /// No grant covers its check, so it is declined while our own work queues. Late pushes are no reason:
+    /// their authors' uplinks may be full, and then ours is wanted most.
     pub(super) fn on_parcel(&mut self, step: &mut Step, from: ValidatorIndex, parcel: Parcel) {
         let reserved_bytes = parcel.most_counted_bytes().min(self.limits.max_batch_bytes);
         let is_welcome = (1..=self.limits.max_batch_bytes).contains(&parcel.size_bytes())
@@ -18,7 +19,7 @@ impl Dissemination {
             && (!self.limits.is_slow || self.execution.is_catching_up())
             && self.execution.until().is_none()
             && !self.has_accepted_loss
-            && self.wait_at(step.now) <= step.limits.patience()
+            && self.wait_inside(step.now) <= step.limits.patience()
             && !self.intake.is_banned(step.now, from)
             && self.author.reserve_for_parcel(step, from, &parcel, reserved_bytes);
         if is_welcome {

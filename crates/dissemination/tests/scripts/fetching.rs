@@ -446,7 +446,7 @@ fn d14_liars_that_ask_for_old_batches_take_nothing_from_fresh_ones() {
 fn d21_a_slow_member_serves_at_its_floor() {
     let mut serving = Serving::new();
     let slow = [ValidatorIndex(0)].into_iter().collect();
-    serving.cluster.input(0, |machine, _, _| machine.set_slow_members(slow));
+    serving.cluster.input(0, |machine, now, _| machine.set_slow_members(now.uptime, slow));
     let served = serving.serve(100, 100);
     assert!(served.iter().all(|count| (4..6).contains(count)), "{served:?}");
 }

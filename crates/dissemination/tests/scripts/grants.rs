@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use tidewater_dissemination::{Grant, Message, Parcel};
 use tidewater_protocol::{Height, SignerSet, ValidatorIndex};
-use tidewater_testkit::expect_failure;
 
 use crate::admission::accepted;
 use crate::cluster::{Cluster, Disk, ms};
@@ -41,7 +40,11 @@ fn is_waiting(cluster: &Cluster, at: u16) -> bool {
 }
 
 fn grant(cluster: &mut Cluster, from: u16, window_bytes: u64) {
-    cluster.deliver(from, 0, Message::Grant(Grant { height: Height(u64::MAX), window_bytes }));
+    cluster.deliver(
+        from,
+        0,
+        Message::Grant(Grant { height: Height(u64::MAX), window_bytes, is_strained: false }),
+    );
 }
 
 #[test]
@@ -159,20 +162,23 @@ fn d2_a_push_is_late_only_if_its_author_has_been_quicker() {
     }
 }
 
-/// Our clock steps ahead within the allowed skew, so every push looks older from then on.
+/// Our clock steps ahead within the allowed skew, so every push and ping looks older from then on.
 #[test]
 fn d2_a_step_of_the_clock_is_soon_no_wait() {
     let mut cluster = four();
     cluster.lose(|_| true);
     for (tenth, author) in (0..300).flat_map(|tenth| [(tenth, 1), (tenth, 2)]) {
         let date = cluster.now - ms(if tenth == 0 { 0 } else { 800 });
+        if tenth == 30 {
+            cluster.input(0, |machine, _, _| machine.set_ping_ages(|_| ms(800)));
+        }
         let transfers = cluster.transfers(1, 500);
         let batch = cluster.network.batch(author, date, &transfers);
         cluster.deliver(author, 0, Message::Push(batch));
         cluster.wait(ms(50));
     }
     let wait = cluster.status(0).wait;
-    expect_failure("brink-2", "still counts", || assert!(wait < ms(50), "{wait:?} still counts"));
+    assert!(wait < ms(50), "{wait:?} still counts");
 }
 
 /// Each sync takes 200 ms, however little it writes, so a smaller window cannot shorten that.
@@ -188,7 +194,7 @@ fn d2_the_latency_of_a_disk_is_soon_no_wait() {
         cluster.set_disk(0, Disk::Prompt);
     }
     let wait = cluster.status(0).wait;
-    expect_failure("brink-3", "still counts", || assert!(wait < ms(20), "{wait:?} still counts"));
+    assert!(wait < ms(20), "{wait:?} still counts");
 }
 
 #[test]
@@ -267,7 +273,8 @@ fn d4_a_liars_grant_neither_stops_an_author_nor_opens_it_up() {
 fn d4_a_window_counts_from_the_height_that_its_granter_has_executed() {
     let mut cluster = four();
     cluster.lose(|sent| matches!(sent.message.kind(), "grant" | "hand-off"));
-    let behind = Message::Grant(Grant { height: Height(0), window_bytes: 50_000 });
+    let behind =
+        Message::Grant(Grant { height: Height(0), window_bytes: 50_000, is_strained: false });
     (1..4).for_each(|from| cluster.deliver(from, 0, behind.clone()));
     offer(&mut cluster, &[0], 10);
     assert_eq!(cluster.nodes[0].log.len(), 100);
@@ -449,7 +456,7 @@ fn d4_a_backlog_closes_no_window_and_holds_no_live_push_back() {
     flood(&mut cluster, 1, 1, 10);
     assert!(cluster.vouches_by(0) > vouched);
     let last = cluster.sent_of("grant").filter(|it| it.from == 0).last().unwrap();
-    let Message::Grant(Grant { height, window_bytes }) = last.message else { unreachable!() };
+    let Message::Grant(Grant { height, window_bytes, .. }) = last.message else { unreachable!() };
     assert!(height == block.height() && window_bytes >= first);
 }
 
@@ -513,6 +520,7 @@ fn d18_a_helper_that_catches_up_need_not_execute_parcels_before_it_takes_more() 
 fn d21_a_slow_member_turns_clients_away_only_under_load_and_while_it_has_a_batch_under_way() {
     for is_busy in [false, true] {
         let mut cluster = four();
+        cluster.has_late_signers = true;
         offer(&mut cluster, &[1, 2, 3], if is_busy { 30 } else { 0 });
         cluster.run(ms(200));
         cluster.lose(|sent| sent.message.kind() == "hand-off");
@@ -538,7 +546,7 @@ fn d22_a_slow_member_puts_execution_off_while_batches_wait_under_a_heavy_load() 
     };
     let set_slow = |cluster: &mut Cluster, slow: &[u16]| {
         let slow = SignerSet::from_iter(slow.iter().copied().map(ValidatorIndex));
-        cluster.input(0, |machine, _, _| machine.set_slow_members(slow));
+        cluster.input(0, |machine, now, _| machine.set_slow_members(now.uptime, slow));
     };
     cluster.set_disk(0, Disk::Stuck);
     flood(&mut cluster, 1, 1, 1);

@@ -40,7 +40,7 @@ impl Ordering {
     /// Notes that this validator vouches for a batch: it is synced, and checked unless we are excused.
     pub fn on_vouched(&mut self, now: Now, header: BatchHeader, actions: &mut Vec<Action>) {
         self.begin(now);
-        self.view.peers.on_vouched(&header, self.view.me, now.ledger);
+        self.view.peers.on_vouched(&header, self.view.me, now.uptime);
         let batch = BatchKey::of(&header);
         if !self.blocks.chain().is_settled(&batch) {
             self.pool.stater.on_vouched(batch, header);
@@ -54,7 +54,7 @@ impl Ordering {
 
     /// Notes that a batch is synced which a quorum has committed without this validator (L11).
     pub fn on_stored_late(&mut self, now: Now, header: &BatchHeader) {
-        self.view.peers.on_vouched(header, self.view.me, now.ledger);
+        self.view.peers.on_vouched(header, self.view.me, now.uptime);
     }
 
     /// Takes the certificate of our own bundle. Its batches will be committed, unless they expire
@@ -227,7 +227,7 @@ impl Ordering {
     }
 
     fn on_ping(&mut self, from: ValidatorIndex, pinged_at: Timestamp) {
-        self.view.peers.on_ping(from, pinged_at, self.view.clocks.ledger);
+        self.view.peers.on_ping(from, pinged_at, self.view.clocks);
         // S7, S8: too low an answer could set another validator's fence too low.
         if self.view.safety.has_forgotten() {
             return;
@@ -361,7 +361,7 @@ impl Ordering {
             return false;
         }
         self.blocks.add_proof(CommitCertificate::clone(&proof));
-        self.watch.on_final(block.height);
+        self.watch.on_final(block.height, self.view.now);
         self.view.safety.observe_committed(proof);
         self.view.timing.set_rounds_without_commit(0);
         self.votes.forget_settled(&self.view);

@@ -172,6 +172,11 @@ impl Ordering {
         self.view.peers.round_trip(peer, self.view.now)
     }
 
+    /// How old a peer's pings look if they meet no queue. That holds the difference between our clocks.
+    pub fn ping_age_of(&self, peer: ValidatorIndex) -> Duration {
+        self.view.peers.ping_age(peer, self.view.clocks)
+    }
+
     /// The shortest recent round trip to a quorum, if a quorum answers.
     pub fn quorum_round_trip(&self) -> Option<Duration> {
         self.view.peers.quorum_round_trip().map(|measured| measured.best)

@@ -146,3 +146,33 @@ fn l12_false_delays_and_late_pushes_neither_hide_a_slow_member_nor_frame_a_quick
         assert_eq!(slow_members(&mut network), slow);
     }
 }
+
+/// Or it would turn its clients away for good, while those who missed that moment count on it.
+#[test]
+fn l12_one_bad_moment_does_not_make_a_member_slow_for_good() {
+    let mut network = Network::local(7);
+    vouch(&mut network, |_, signer| ms(if signer == 4 { 300 } else { 100 }));
+    assert_eq!(slow_members(&mut network), [4]);
+    for _ in 0..26 {
+        vouch(&mut network, |_, signer| ms(if signer == 4 { 180 } else { 100 }));
+    }
+    assert!(slow_members(&mut network).is_empty());
+}
+
+/// Each of its votes takes 1.5 s in the end, so a block takes 3 s to become final.
+#[test]
+fn l4_a_leader_stays_while_late_blocks_go_on_becoming_final() {
+    let mut network = Network::local(4);
+    network.crash(network.followers()[0]);
+    let (authors, slow) = (network.running(), network.followers()[1]);
+    network.load(&authors, ms(5_000));
+    let failed_rounds = network.failed_rounds();
+    for tenths in (1..=15).chain([15; 10]) {
+        network.meddle(move |letter| {
+            let is_vote = matches!(letter.message, Message::Vote(_) | Message::CommitVote(_));
+            letter.delay += ms(100 * tenths) * u32::from(is_vote && letter.from == slow);
+        });
+        network.load(&authors, ms(400));
+    }
+    assert_eq!(network.failed_rounds(), failed_rounds);
+}

@@ -66,6 +66,8 @@ pub struct Cluster {
     pub certified: Vec<(u16, Certificate)>,
     /// Whether the leader takes statements. Each is lost if a share for the author would be.
     pub has_statements: bool,
+    /// Whether a certificate also has those who vouch after a quorum, before the next block.
+    pub has_late_signers: bool,
     pub vouches: Vec<(u16, BatchHeader)>,
     pub bundles: Vec<BundleCertificate>,
     stated: BTreeMap<BatchDigest, SignerSet>,
@@ -108,6 +110,7 @@ impl Cluster {
             sent: Vec::new(),
             certified: Vec::new(),
             has_statements: true,
+            has_late_signers: false,
             vouches: Vec::new(),
             bundles: Vec::new(),
             stated: BTreeMap::new(),
@@ -206,7 +209,7 @@ impl Cluster {
     /// What ordering would have found.
     pub fn set_slow(&mut self, at: u16, slow: &[u16]) {
         let slow = slow.iter().copied().map(ValidatorIndex).collect();
-        self.input(at, |machine, _, _| machine.set_slow_members(slow));
+        self.input(at, |machine, now, _| machine.set_slow_members(now.uptime, slow));
     }
 
     pub fn turns_clients_away(&mut self, at: u16) -> bool {

@@ -113,8 +113,10 @@ impl Cluster {
             let is_enough = |it: &SignerSet| {
                 it.len() >= committee.quorum() && header.is_vouched_for_by(it, committee)
             };
-            if !is_enough(signers) && signers.insert(ValidatorIndex(at)) && is_enough(signers) {
+            let is_open = self.has_late_signers || !is_enough(signers);
+            if is_open && signers.insert(ValidatorIndex(at)) && is_enough(signers) {
                 let signers = signers.clone();
+                self.certified.retain(|(_, it)| !self.has_late_signers || it.statement != header);
                 self.certify(header, &signers);
             }
         }
