@@ -230,7 +230,9 @@ impl Statements {
     /// Checks that a quorum, with f+1 of its checkers, has vouched for each ordered batch.
     /// Under ZIP-215 a signature has one verdict, whether it is checked alone or in a group.
     pub fn check(&self, committee: &Committee) -> Result<(), SignatureError> {
-        let mut signed_rows = vec![Vec::new(); committee.size()];
+        let most_rows = self.sheets.len().min(committee.size());
+        let room = |member| if self.signers.contains(member) { most_rows } else { 0 };
+        let mut signed_rows = Vec::from_iter(committee.members().map(room).map(Vec::with_capacity));
         for sheet in &self.sheets {
             for (place, header) in sheet.ordered.iter().enumerate() {
                 header.check_signers(&sheet.holders(place), committee)?;

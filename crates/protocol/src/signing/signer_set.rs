@@ -84,9 +84,12 @@ impl SignerSet {
 
     /// The validators, in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = ValidatorIndex> + Clone {
-        (0..self.0.len() * 8)
-            .map(|index| ValidatorIndex(index as u16))
-            .filter(|&validator| self.contains(validator))
+        self.0.iter().enumerate().flat_map(|(byte, &bits)| {
+            let lowest =
+                move |left: u8| ValidatorIndex(8 * byte as u16 + left.trailing_zeros() as u16);
+            let lefts = std::iter::successors(Some(bits), |left| Some(left & left.wrapping_sub(1)));
+            lefts.take_while(|&left| left != 0).map(lowest)
+        })
     }
 }
 
