@@ -26,6 +26,8 @@ pub(crate) enum Work {
         me: ValidatorIndex,
         /// Whether a joint check has already found its client signatures good.
         is_well_signed: bool,
+        /// Whether to hash its transfers' ids too. Only execution wants them, which may be put off (D22).
+        wants_ids: bool,
     },
     /// Check the client signatures of a batch that was stored without that.
     CheckLate(Batch),
@@ -71,8 +73,9 @@ impl Job {
     pub fn run(self, committee: &Committee) -> Outcome {
         let has_unchecked_signatures = self.unchecked_signatures() > 0;
         Outcome(match self.0 {
-            Work::Check { header, batch, .. } => {
-                let judge = |it: Arc<Batch>| check(&it, committee, has_unchecked_signatures);
+            Work::Check { header, batch, wants_ids, .. } => {
+                let judge =
+                    |it: Arc<Batch>| check(&it, committee, has_unchecked_signatures, wants_ids);
                 Finding::Checked { header, verdict: batch.upgrade().map(judge) }
             }
             Work::CheckLate(batch) => Finding::CheckedLate {
@@ -127,10 +130,16 @@ impl fmt::Debug for Job {
     }
 }
 
-fn check(batch: &Batch, committee: &Committee, with_signatures: bool) -> Result<(), BatchError> {
+fn check(
+    batch: &Batch,
+    committee: &Committee,
+    with_signatures: bool,
+    with_ids: bool,
+) -> Result<(), BatchError> {
     batch.check_fields(committee)?;
-    // Execution will want them. Here they are hashed on a pool, and not by the log's one thread.
-    batch.ids();
+    if with_ids {
+        batch.ids();
+    }
     if with_signatures { batch.check_signatures(committee) } else { Ok(()) }
 }
 

@@ -71,7 +71,7 @@ mod tests {
         let batches = batches.map(Arc::new);
         let mut jobs = batches.each_ref().map(|batch| {
             let (header, batch) = (*batch.header(), Arc::downgrade(batch));
-            Job(Work::Check { header, batch, me: ME, is_well_signed: false })
+            Job(Work::Check { header, batch, me: ME, is_well_signed: false, wants_ids: true })
         });
         Job::check_jointly(jobs.iter_mut(), &network.committee);
         jobs.map(|job| match (job.unchecked_signatures(), job.run(&network.committee).0) {
@@ -100,6 +100,18 @@ mod tests {
         assert_eq!(found, [(0, None), (0, zero_amount), (0, None)]);
         let found = judge(&network, [good(0), forged.excusing(Excused::only([ME])), good(2)]);
         assert_eq!(found, [(0, None); 3], "a batch that we are excused from spoils no others");
+    }
+
+    #[test]
+    fn d22_a_check_without_ids_has_the_same_verdict() {
+        let network = TestNetwork::new(4);
+        for (amount, wants_ids) in [(0, false), (1, false), (1, true)] {
+            let kept = Arc::new(network.batch(0, START, &[network.transfer(0, 1, amount)]));
+            let (header, batch) = (*kept.header(), Arc::downgrade(&kept));
+            let job = Job(Work::Check { header, batch, me: ME, is_well_signed: false, wants_ids });
+            let Finding::Checked { verdict, .. } = job.run(&network.committee).0 else { panic!() };
+            assert_eq!((verdict.unwrap().is_ok(), kept.has_ids()), (amount > 0, wants_ids));
+        }
     }
 
     #[test]

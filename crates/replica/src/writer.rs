@@ -108,8 +108,9 @@ impl LogWriter {
         if batches.is_empty() {
             return Ok(None);
         }
-        // First, so that their bytes are fetched into this core's cache only once.
-        batches.iter().for_each(|batch| self.shared.upcoming.add(batch));
+        // First, so that their bytes are fetched into this core's cache only once. A batch without ids
+        // belongs to the past, which must not hold up the sync of fresh ones (D22).
+        batches.iter().filter(|it| it.has_ids()).for_each(|it| self.shared.upcoming.add(it));
         let synced = unless_fatal(self.shared.store.write_batches(batches))?.is_some();
         if !synced {
             batches.iter().for_each(|batch| _ = self.shared.upcoming.take(&batch.digest()));

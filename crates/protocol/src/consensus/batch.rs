@@ -316,6 +316,11 @@ impl Batch {
         self.payload.ids()
     }
 
+    /// Whether [`Self::ids`] costs nothing any more.
+    pub fn has_ids(&self) -> bool {
+        self.payload.ids.get().is_some()
+    }
+
     /// Whether any of its transfers [governs](Transfer::governs).
     pub fn governs(&self) -> bool {
         self.payload.weight.is_none()
