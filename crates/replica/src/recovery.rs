@@ -15,7 +15,7 @@ use tidewater_validator::Restored;
 use crate::checkpoint::{self, Checkpoints, LoadError, State};
 use crate::doubts::Doubts;
 use crate::repair::{Findings, reads_back, way_to_remake};
-use crate::restoring::{restore, take_votes};
+use crate::restoring::{newest_blocks, restore, take_votes};
 use crate::shared::{Shared, unless_fatal};
 use crate::uncut::Uncut;
 use crate::upcoming::{PARTS_OF_CACHE, Upcoming};
@@ -321,10 +321,23 @@ fn restored_at(
     });
     let restored = restore(shared, commit)?;
     let later = restored.blocks().filter(|block| block.height() > head.height);
+    let (store, newest) = (&shared.store, newest_blocks(shared, &restored));
+    let found = match newest.as_deref() {
+        // A block in between is not seen to be committed, so its batches would be released.
+        Some(Commit { blocks, .. }) => {
+            let named =
+                later.flat_map(|it| it.batches()).filter(|it| store.holds_batch(it.digest()));
+            let found = store.uncommitted_batches(blocks, blocks[blocks.len() - 1].timestamp());
+            shared.durable.begin_epoch_at(blocks[blocks.len() - 1].height());
+            found
+                .map(|it| Uncommitted { headers: named.copied().chain(it.headers).collect(), ..it })
+        }
+        None => store.unexecuted_batches(recent, later, head.timestamp),
+    };
     let Uncommitted { headers: unexecuted_batches, is_complete } =
-        unless_fatal(shared.store.unexecuted_batches(recent, later, head.timestamp))?
-            .unwrap_or_default();
-    Ok(Restored { unexecuted_batches, is_partial: restored.is_partial || !is_complete, ..restored })
+        unless_fatal(found)?.unwrap_or_default();
+    let is_partial = restored.is_partial || !is_complete;
+    Ok(Restored { unexecuted_batches, is_partial, newest, ..restored })
 }
 
 /// The validator takes a checkpoint's anchor for stored, but a peer's is not in the write log yet.

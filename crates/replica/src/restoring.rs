@@ -6,10 +6,6 @@ use tidewater_validator::Restored;
 
 use crate::shared::{Shared, unless_fatal};
 
-/// The most weight of blocks to load. There is far less after a checkpoint, unless the
-/// checkpoints are lost; the rest is then read as execution makes room for it.
-const MAX_RESTORED_WEIGHT: usize = 200_000;
-
 /// What a validator of the newest epoch starts from, but for its votes and batches. `checkpoints_commit`
 /// is needed if the ledger's block is of that epoch.
 pub(crate) fn restore(
@@ -53,7 +49,7 @@ fn compare_with_next_handover(shared: &Shared) -> Result<(), Error> {
 fn add_stored_blocks(store: &Store, restored: &mut Restored) -> Result<Height, Error> {
     let mut newest = restored.commits.last().map_or(restored.executed_height, |it| it.tip().height);
     let mut weight = 0;
-    while weight < MAX_RESTORED_WEIGHT {
+    while weight < store.options().restored_weight {
         let Some((blocks, proof)) = unless_fatal(store.final_blocks_from(newest.next(), 0))? else {
             break;
         };
@@ -69,6 +65,23 @@ fn add_stored_blocks(store: &Store, restored: &mut Restored) -> Result<Height, E
     }
     restored.is_partial = true;
     Ok(newest)
+}
+
+/// C2: the last batch lifetime of a log that goes far beyond the blocks in `restored`, if it has no gap.
+pub(crate) fn newest_blocks(shared: &Shared, restored: &Restored) -> Option<Verified<Commit>> {
+    let loaded = restored.commits.last().filter(|_| restored.is_partial)?.tip().height;
+    let Commit { mut blocks, proof } = shared.found(shared.store.last_commit())?.into_inner();
+    let lifetime = shared.durable.epochs().newest().parameters().max_batch_lifetime();
+    let (mut oldest, from) = (blocks[0].clone(), blocks[0].timestamp() - lifetime);
+    while oldest.timestamp() >= from && oldest.height() > loaded {
+        let parent = shared.found(shared.store.block(oldest.height() - 1));
+        oldest = parent.filter(|it| it.digest() == oldest.header().parent)?;
+        blocks.push(oldest.clone());
+    }
+    blocks.reverse();
+    let mut between = (loaded.next().0..oldest.height().0).map(Height);
+    let is_whole = oldest.height() > loaded && between.all(|it| shared.store.holds_block(it));
+    is_whole.then(|| Verified::assume(Commit { blocks, proof }))
 }
 
 /// Gives the bodies of the records of `epoch`, and leaves only those of later epochs.

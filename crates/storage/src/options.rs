@@ -21,6 +21,9 @@ pub struct Options {
     /// Execution runs ahead of any number of unfinished cuts while their blocks weigh less (E13). The
     /// default is four of the largest cuts.
     pub unfinished_weight: u64,
+    /// The most weight of blocks that a start loads after its checkpoint. There is far less, unless
+    /// execution has lagged or checkpoints are lost.
+    pub restored_weight: usize,
     /// So much of a new chunk is read back at once, here and from the archive. The rest is sampled.
     pub sampled_bytes: u64,
     /// Whether a coded chunk's copies stay until its deadlines have passed, which can take ten minutes (X4).
@@ -46,6 +49,7 @@ impl Default for Options {
             kept_segments: 4,
             history_per_checkpoint: 50,
             unfinished_weight: 2_000_000,
+            restored_weight: 100_000,
             sampled_bytes: 4 << 20,
             copies_outlast_deadlines: true,
             max_scrub_age: Duration::from_secs(30 * 24 * 3_600),

@@ -347,7 +347,11 @@ pub struct Restored {
     /// Consecutive commits up to the newest, if that is of this epoch. They reach back to the
     /// epoch's root, or to a block at least a batch lifetime older than `executed_timestamp`.
     pub commits: Vec<Verified<Commit>>,
+    /// If the log goes far beyond those: its last blocks, which reach back for a batch lifetime. The disk
+    /// holds all in between.
+    pub newest: Option<Verified<Commit>>,
     /// The stored batches that no block up to `executed_height` names, unless `carryover` has them.
+    /// With `newest`, only those that `commits` or `ended` name, and those that no block does.
     pub unexecuted_batches: Vec<BatchHeader>,
     /// Whether the disk may hold more blocks or batches than these: there were too many, or the
     /// archive was out of reach.

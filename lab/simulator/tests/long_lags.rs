@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::AddedParameter;
-use tidewater_scenario::{FaultPlan, Workload};
+use tidewater_scenario::{FaultKind, FaultPlan, Workload};
 use tidewater_simulator::{Run, Scenario, simulate};
 
 const LAGGARD: u16 = 0;
@@ -13,11 +13,11 @@ const LAGGARD: u16 = 0;
 fn lagging(slow_until_s: f64, seconds: f64, more_faults: &str) -> Scenario {
     let faults = format!("[[fault]]\nkind = 'crash'\nwho = [5, 6]\nat_s = 1\n{more_faults}");
     let mut scenario = Scenario::calm(7, 0)
+        .with_blocks_in_memory(200)
         .with_slow_executor(LAGGARD, 2.0..slow_until_s, Duration::from_millis(500))
         .with_slow_executor(LAGGARD, slow_until_s..f64::MAX, Duration::from_millis(10))
         .with_faults_as_they_fall(FaultPlan::parse_for(&faults, 7).unwrap());
     scenario.workload = Workload::new(10.0, seconds, 64, 0);
-    scenario.validator.unexecuted_weight = 200;
     scenario.validator.join_lead = Duration::from_secs(10);
     scenario.parameters = scenario.parameters.with(AddedParameter::CutWeight, 2_000);
     scenario
@@ -71,4 +71,42 @@ fn e14_a_laggard_joins_once_the_quorum_can_spare_it() {
     let run = sound(&scenario);
     assert!(run.reached["longest lag in s"] > 30, "{:?}", run.reached);
     assert!(run.longest_gap < Duration::from_secs(2), "{:?}", run.longest_gap);
+}
+
+/// Those who keep up are just a quorum as the change is declared, and then one of them fails. To execute
+/// its way there would take the laggard over 20 s, and break P6.
+#[test]
+fn c13_an_epoch_that_ends_all_the_same_stops_payments_only_for_a_join() {
+    let faults = "
+        [[fault]]\nkind = 'crash'\nwho = [10, 11, 12]\nat_s = 1
+        [[fault]]\nkind = 'rotate-keys'\nwho = [1]\nat_s = 60
+        [[fault]]\nkind = 'crash'\nwho = [9]\nat_s = 62";
+    let mut scenario = Scenario::calm(13, 0)
+        .with_slow_executor(LAGGARD, 2.0..60.0, Duration::from_millis(500))
+        .with_slow_executor(LAGGARD, 60.0..f64::MAX, Duration::from_millis(40))
+        .with_slow_executor(9, 60.5..62.0, Duration::from_secs(2))
+        .with_faults_as_they_fall(FaultPlan::parse_for(faults, 13).unwrap());
+    scenario.workload = Workload::new(10.0, 75.0, 64, 0);
+    scenario.validator.join_lead = Duration::from_secs(10);
+    let run = sound(&scenario);
+    assert!(run.reached["longest lag in s"] > 40 && run.epochs == 2, "{:?}", run.reached);
+    assert_eq!(run.reached["joins from a checkpoint"], 1);
+}
+
+/// Its log cannot be trimmed, since seals wait for the laggard.
+#[test]
+fn c13_the_load_gives_way_before_the_disk_of_a_laggards_peer_is_full() {
+    let faults = "
+        [[fault]]\nkind = 'crash'\nwho = [5, 6]\nat_s = 1
+        [[fault]]\nkind = 'full-disk'\nwho = [1]\nat_s = 2\nfor_s = 58\namount = 20_000";
+    let mut scenario = Scenario::at_target(7, 0, 512)
+        .with_slow_executor(LAGGARD, 2.0..60.0, Duration::from_secs(1))
+        .with_faults_as_they_fall(FaultPlan::parse_for(faults, 7).unwrap());
+    (scenario.parameters.block_interval_ms, scenario.parameters.batch_interval_ms) = (80, 80);
+    scenario.workload.seconds = 58.0;
+    let run = simulate(&scenario, None);
+    assert_eq!(run.violations, []);
+    let [before, after] = [10.0..30.0, 52.0..58.0].map(|it| run.acked_per_s(it) * 512.0);
+    assert!(before > 140_000.0 && after < 50_000.0, "{before}, then {after}");
+    assert_eq!(run.effects.get(&FaultKind::FullDisk), None);
 }

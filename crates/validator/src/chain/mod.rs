@@ -153,6 +153,12 @@ impl Chain {
         self.most_unexecuted_weight = weight;
     }
 
+    /// At a start: the disk holds all blocks up to this one, and those not in memory are set aside.
+    pub fn skip_to(&mut self, newest: &Block) {
+        (self.committed, self.synced) = (Tip::of(newest), newest.height());
+        self.recent = VecDeque::from([*newest.header()]);
+    }
+
     /// The newest block before the first that is set aside.
     fn last_in_memory(&self) -> Height {
         self.executed.height + self.unexecuted.len() as u64

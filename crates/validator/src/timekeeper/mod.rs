@@ -85,7 +85,8 @@ impl Timekeeper {
         confirmed: Option<Timestamp>,
     ) -> Self {
         let executed = (restored.executed_timestamp, Duration::ZERO);
-        let newest = restored.blocks().map(|it| time_and_lead(it)).fold(executed, Ord::max);
+        let blocks = restored.blocks().chain(restored.newest.iter().flat_map(|it| &it.blocks));
+        let newest = blocks.map(|it| time_and_lead(it)).fold(executed, Ord::max);
         let limit = (newest.0 + LONGEST_OUTAGE).max(confirmed.unwrap_or_default() + LARGE_JUMP);
         let parameters = committee.parameters();
         let ledger = newest.0 - parameters.max_clock_skew();

@@ -23,14 +23,17 @@ impl Validator {
         me: ValidatorIndex,
         link_key: Arc<dyn LinkSigner>,
         config: Config,
-        restored: Restored,
+        mut restored: Restored,
         now: Now,
     ) -> Self {
         let mut chain = Chain::new(&restored);
         // S11: after an accepted loss, a block is written only once its batches have been seen.
-        if !restored.has_accepted_loss && restored.acceptance.is_none() {
+        if restored.has_accepted_loss || restored.acceptance.is_some() {
+            restored.newest = None;
+        } else {
             chain.set_aside_beyond(config.unexecuted_weight);
         }
+        restored.newest.iter().flat_map(|it| it.blocks.last()).for_each(|it| chain.skip_to(it));
         let (committed, executed) = (chain.committed().height, chain.executed());
         let mut from_dissemination = Vec::new();
         let dissemination = Dissemination::new(
@@ -57,7 +60,7 @@ impl Validator {
             catch_up: catch_up::Requester::new(&committee, me),
             ancestors: catch_up::AncestorFetcher::new(&committee, me, last_blocks, committed)
                 .above(restored.early_end),
-            own_log: catch_up::OwnLogReader::new(restored.is_partial),
+            own_log: catch_up::OwnLogReader::new(restored.is_partial && restored.newest.is_none()),
             chain_server: catch_up::Server::new(),
             joiner: history::Joiner::new(
                 committee.clone(),
@@ -104,6 +107,10 @@ impl Validator {
     fn resume(&mut self, now: Uptime, restored: Restored) {
         for block in self.chain.unexecuted() {
             self.dissemination.on_committed(self.now, block, &mut self.from_dissemination);
+        }
+        for block in restored.newest.iter().flat_map(|it| &it.blocks) {
+            self.dissemination.on_committed(self.now, block, &mut self.from_dissemination);
+            self.dissemination.set_aside(block);
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
         self.joiner.early_end = restored.early_end;
@@ -163,10 +170,11 @@ fn for_ordering(restored: &Restored, committee: &Committee) -> ordering::Restore
     // A start that could not read the newest records has counted on from an older one.
     let restart = records.windows(2).rposition(|pair| pair[1].sequence <= pair[0].sequence);
     records.drain(..restart.map_or(0, |before| before + 1));
+    let commits = restored.newest.as_ref().map_or(&restored.commits[..], std::slice::from_ref);
     ordering::Restored {
         records,
-        blocks: restored.commits.iter().flat_map(|commit| &commit.blocks).cloned().collect(),
-        proof: restored.commits.last().map(|commit| commit.proof.clone()),
+        blocks: commits.iter().flat_map(|commit| &commit.blocks).cloned().collect(),
+        proof: commits.last().map(|commit| commit.proof.clone()),
         past: restored.signer.past_in(committee.epoch()),
         deposed_at: restored.carryover.deposed_at.clone(),
         incumbent: restored.carryover.incumbent,

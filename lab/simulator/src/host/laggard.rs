@@ -18,6 +18,12 @@ pub(crate) struct SlowExecutor {
 }
 
 impl Scenario {
+    /// Lets only so much weight of blocks wait for the executor in memory, also at a start.
+    pub fn with_blocks_in_memory(mut self, weight: usize) -> Self {
+        (self.validator.unexecuted_weight, self.storage.restored_weight) = (weight, weight);
+        self
+    }
+
     /// Makes each block take `block_time` to execute at one validator, during these seconds of the load.
     /// The run then counts what the lag leads to, in [`Run::reached`](crate::Run::reached).
     pub fn with_slow_executor(

@@ -105,7 +105,7 @@ impl Scenario {
         scenario.cut_at(*pick(&[500, 1_500, 500_000], random));
         scenario.validator.join_lead = Duration::from_secs(*pick(&[2, 5, 60], random));
         if !scenario.seed.is_multiple_of(3) {
-            scenario.validator.unexecuted_weight = 30;
+            scenario = scenario.with_blocks_in_memory(30);
         }
         let ordering = &mut scenario.validator.ordering;
         ordering.tenure = *pick(

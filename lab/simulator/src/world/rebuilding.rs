@@ -203,7 +203,8 @@ fn rebuild(
     id: HostId,
     world: &Surroundings<'_>,
 ) -> Result<Reach, Error> {
-    let options = world.scenario.storage.clone();
+    let mut options = world.scenario.storage.clone();
+    options.restored_weight = usize::MAX;
     let store = Store::open(Arc::new(MemoryDisk::new(0)), identity(id, world), options)?;
     let archive = archive(objects, id, world);
     let history = History::beside(&store, Some(archive.clone()));
