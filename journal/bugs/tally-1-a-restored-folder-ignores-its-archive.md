@@ -15,3 +15,5 @@ We weighed taking up the archive at the first start. That changes every ordinary
 **Tests.** `a3_restored_folders_take_up_their_archives_if_no_peer_has_more`, `a3_restored_folders_take_up_their_archives_in_the_epoch_of_an_accepted_loss`, and `h12_in_the_epoch_of_a_loss_only_what_has_gone_on_since_is_taken_up`.
 
 **Cost.** Such a network waits about 21 s.
+
+**Left.** A record that b1e7e849 wrote has no date, so every object of its epoch may be undone, and only `accept-loss` takes them up. The time of the signer's file could stand in for that date. But nothing checks a signer's clock, and a slow one would let undone blocks in, which is worse than this halt. `h12_a_record_without_a_date_lets_a_folder_take_up_what_has_gone_on_since` shows it, and is marked as expected to fail.

@@ -167,8 +167,9 @@ pub struct LoadOptions {
     trace: Option<PathBuf>,
     #[command(flatten)]
     shape: ShapeOptions,
-    /// How long after its send time a transfer's deadline is
-    #[arg(long, value_name = "S", default_value_t = 50, value_parser = value_parser!(u64).range(1..=58))]
+    /// How long after its send time a transfer's deadline is. Over 58 serves only while the ledger's
+    /// time is ahead, as after an accepted loss
+    #[arg(long, value_name = "S", default_value_t = 50, value_parser = value_parser!(u64).range(1..=660))]
     deadline_s: u64,
     /// The faults to inject; see faults/
     #[arg(long, value_name = "FILE")]

@@ -409,9 +409,9 @@ fn the_check_follows_a_handover_that_no_plan_has_made() {
         accept_loss(&config, genesis.unwrap().hash()).unwrap();
     }
     lab.expect(0, "start --dir host0 --wait");
-    // The load is signed by this machine's clock, so it waits until the ledger's lead has shrunk.
-    let start = (SystemTime::now() + Duration::from_secs(50)).duration_since(UNIX_EPOCH).unwrap();
-    let load = format!("--start-at {} --rate 100 --seconds 2 --deadline-s 58", start.as_secs());
+    // The load is signed by this machine's clock, and the ledger's time is now about 608 s ahead.
+    let start = (SystemTime::now() + Duration::from_secs(10)).duration_since(UNIX_EPOCH).unwrap();
+    let load = format!("--start-at {} --rate 100 --seconds 2 --deadline-s 630", start.as_secs());
     lab.expect(0, &format!("load --dir host0 {load}"));
     assert!(
         lab.expect(1, "check --dir host0 --summary 0.json").contains("P1: the log does not lead")
