@@ -107,17 +107,10 @@ impl<'a> Start<'a> {
         let mailboxes = Arc::new(Mailboxes::new(config.resources.planned_cores()));
         let ports = runtime.block_on(Ports::bind(config, &memory.sizes, &mailboxes))?;
 
-        let open = |it| open_in(it, disk.clone(), &identity, config, memory.sizes.cache_bytes);
-        let mut store = open(manner)?;
-        // With no peer to turn to, a start must know what to take from its archive.
-        let is_quick =
-            manner == Manner::Quick && Replica::may_turn_to_peers(&store, &identity.founders);
-        if manner == Manner::Quick && !is_quick {
-            store = open(Manner::Thorough)?;
-        }
+        let store = open_in(manner, disk.clone(), &identity, config, memory.sizes.cache_bytes)?;
         let archiving = Archiving::for_a_start(&config.archive, &identity, &store)?;
         let (loss, recall) = identity.recall_loss(config, &store, &*archiving.objects, &custody)?;
-        let undone = identity.undone(Some(&loss));
+        let (undone, is_quick) = (identity.undone(Some(&loss)), !store.options().reads_whole_log);
         let recover = || archiving.recover(&identity, &opening, undone, is_quick);
         let (Replica { mut restored, votes, writer, executor, reader, cutter, keeper }, loader) =
             reports::telling_of_a_replay(&ports.admin, &archiving.history, recover)?;
@@ -284,7 +277,12 @@ fn open_in(
         reads_whole_log: manner == Manner::Thorough,
         ..config.archive.store_options()
     };
-    let store = Store::open(disk, identity.of_folder(), options)?;
+    let mut store = Store::open(disk.clone(), identity.of_folder(), options.clone())?;
+    // With no peer to turn to, a start must know what to take from its archive.
+    if manner == Manner::Quick && !Replica::may_turn_to_peers(&store, &identity.founders) {
+        let options = Options { reads_whole_log: true, ..options };
+        store = Store::open(disk, identity.of_folder(), options)?;
+    }
     tracing::info!(recovery = ?store.recovery(), "opened the data folder");
     if let Some(path) = &config.trusted_handovers {
         store_trusted_handovers(path, identity, &store)?;
