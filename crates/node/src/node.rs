@@ -65,6 +65,8 @@ impl Node {
         let parts = self.parts.clone();
         async move {
             parts.mailboxes.tell_core(Input::Stop);
+            // What is not archived while it still votes adds to the time for which it is down.
+            parts.archiving.archiver.hurry();
             let end = Instant::now() + LONGEST_LEAVING;
             let mut is_done = false;
             while !is_done && Instant::now() < end {

@@ -81,6 +81,10 @@ impl Ordering {
             safety.observe_committed(Verified::assume(proof));
         }
         let now = clocks.uptime;
+        let mut peers = Peers::new(&committee, now);
+        if newest.is_some() || restored.proof.is_some() {
+            peers.on_restart();
+        }
         let view = View {
             me,
             now,
@@ -91,7 +95,7 @@ impl Ordering {
             leaving_since: None,
             safety,
             timing: Timing::new(config, &committee),
-            peers: Peers::new(&committee, now),
+            peers,
             suspects: Bans::new(BAN),
             acceptances: Acceptances::new(&restored),
             committee,

@@ -8,7 +8,12 @@ use crate::network::{Network, ms};
 
 /// Every author makes batches for 5 s, and each signer is so late with each author's.
 fn vouch(network: &mut Network, lateness: impl Fn(u16, u16) -> Duration) {
-    for _ in 0..25 {
+    vouch_for(network, 25, lateness);
+}
+
+/// The same for so many batches of each author's, which come five a second.
+fn vouch_for(network: &mut Network, count: u32, lateness: impl Fn(u16, u16) -> Duration) {
+    for _ in 0..count {
         for author in network.everyone() {
             let header = network.header(author);
             for signer in network.everyone() {
@@ -116,6 +121,31 @@ fn l12_a_member_that_is_quicker_only_for_being_spared_stays_slow() {
         }
         assert_eq!(slow_members(&mut network), slow);
     }
+}
+
+#[test]
+fn l12_the_delays_of_a_start_make_nobody_slow_but_those_after_it_do() {
+    let mut network = Network::local(7);
+    vouch(&mut network, |_, _| ms(10));
+    network.crash(4);
+    network.start(4);
+    vouch_for(&mut network, 10, |_, signer| ms(if signer == 4 { 800 } else { 10 }));
+    vouch(&mut network, |_, _| ms(10));
+    assert!(slow_members(&mut network).is_empty());
+    vouch(&mut network, |_, signer| ms(if signer == 4 { 600 } else { 10 }));
+    assert_eq!(slow_members(&mut network), [4]);
+}
+
+#[test]
+fn l12_a_member_that_has_restarted_judges_itself_as_its_peers_do() {
+    let mut network = Network::local(7);
+    vouch(&mut network, |_, _| ms(10));
+    network.crash(4);
+    network.start(4);
+    network.run(ms(5_000));
+    vouch_for(&mut network, 5, |_, signer| ms(if signer == 4 { 150 } else { 10 }));
+    vouch(&mut network, |_, _| ms(10));
+    assert!(slow_members(&mut network).is_empty());
 }
 
 #[test]
