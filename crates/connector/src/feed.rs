@@ -1,6 +1,7 @@
 //! Follows the log into the database.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,7 @@ use crate::movement::MovementRow;
 use crate::payer::MAX_SOUGHT;
 use crate::source::{Reading, Source};
 use crate::store::{Cursor, Encoded};
+use crate::watchlist::Known;
 use crate::{CallError, FeedError, Payer, RETRY_DELAY, Store, Watchlist};
 
 /// The most pages that are verified ahead. Those that wait are filed in one transaction.
@@ -137,8 +139,6 @@ impl Feed<'_> {
 
     /// Gives the database's cursor. Another copy may have filed some of the records.
     async fn file(&self, reading: &mut Reading) -> Result<Cursor, FeedError> {
-        let committee = self.payer.client.network().committee();
-        let directory = self.payer.directory();
         let mut tied_at = None;
         loop {
             let (cursor, watched) = self.watchlist.cursor().await?;
@@ -187,16 +187,7 @@ impl Feed<'_> {
                 continue;
             }
             let positions = cursor.next_position..end.position;
-            let holes = Holes::among(&watched.booked, positions, &self.payer.client).await?;
-            let records = reading.records.par_iter().with_min_len(RECORDS_FOR_A_CORE);
-            let unfiled = records.filter(|it| it.position >= cursor.next_position);
-            let rows_of = |it: &LogRecord| {
-                let is_watched = |wallet: &_| {
-                    watched.includes(wallet, it.position) && !holes.has(wallet, it.position)
-                };
-                MovementRow::all_in(it, &committee, &directory, is_watched)
-            };
-            let entries: Vec<_> = unfiled.flat_map_iter(rows_of).map(Encoded::from).collect();
+            let entries = self.entries_of(reading, positions, &watched).await?;
             let left_out = self.watchlist.left_out_of(reading, cursor.next_position, &watched);
             drop(watched);
             self.watchlist.note_left_out(&left_out).await?;
@@ -208,6 +199,27 @@ impl Feed<'_> {
                 return Ok(Cursor { next_position: end.position, ..cursor });
             }
         }
+    }
+
+    /// What is to be filed of a reading that ends with these positions.
+    async fn entries_of(
+        &self,
+        reading: &Reading,
+        positions: Range<Position>,
+        watched: &Known,
+    ) -> Result<Vec<Encoded>, ReadError> {
+        let (committee, directory) =
+            (self.payer.client.network().committee(), self.payer.directory());
+        let holes = Holes::among(&watched.booked, positions.clone(), &self.payer.client).await?;
+        let records = reading.records.par_iter().with_min_len(RECORDS_FOR_A_CORE);
+        let unfiled = records.filter(|it| it.position >= positions.start);
+        let rows_of = |it: &LogRecord| {
+            let is_watched = |wallet: &_| {
+                watched.includes(wallet, it.position) && !holes.has(wallet, it.position)
+            };
+            MovementRow::all_in(it, &committee, &directory, is_watched)
+        };
+        Ok(unfiled.flat_map_iter(rows_of).map(Encoded::from).collect())
     }
 
     /// Reads on a task of its own, for as long as the readings are wanted.
