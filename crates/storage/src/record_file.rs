@@ -60,9 +60,11 @@ impl RecordFile {
         self.read_start_but_bad_sectors(u64::MAX)
     }
 
-    /// The same, but only the sectors before `end`.
+    /// The same, but only up to `end`.
     pub fn read_start_but_bad_sectors(&self, end: u64) -> Result<Buffer, Error> {
-        self.read_around_bad_sectors(end).map(|(bytes, _)| bytes)
+        let (mut bytes, _) = self.read_around_bad_sectors(end)?;
+        bytes.truncate(end.try_into().unwrap_or(usize::MAX));
+        Ok(bytes)
     }
 
     /// Also says where the last bad sector ends, or 0.

@@ -80,7 +80,7 @@ impl Volume {
     }
 
     /// Starts a log file, whose name is durable at once.
-    pub fn create(&self, name: &str) -> Result<RecordWriter, Error> {
+    fn create(&self, name: &str) -> Result<RecordWriter, Error> {
         let file = self.fuse.write("create", name, || self.disk.create(name, WriteMode::Direct))?;
         self.sync_names()?;
         Ok(RecordWriter::new(self.records(name, file)))
@@ -93,9 +93,10 @@ impl Volume {
         Ok(self.try_rename(name, &spare.name)?.then_some(spare))
     }
 
-    /// Starts a log file in the space of a spare one. The name comes first: under the old one, new
+    /// Starts a log file in the space of a spare one, if there is any. The name comes first: under the old one, new
     /// records would look like damage.
-    pub fn create_in(&self, spare: Spare, name: &str) -> Result<RecordWriter, Error> {
+    pub fn create_in(&self, spare: Option<Spare>, name: &str) -> Result<RecordWriter, Error> {
+        let Some(spare) = spare else { return self.create(name) };
         if !self.try_rename(&spare.name, name)? {
             self.remove(&spare.name)?;
             return self.create(name);

@@ -41,11 +41,8 @@ impl Segments {
     }
 
     pub fn create(&self, segment: u64) -> Result<RecordWriter, Error> {
-        let (name, spare) = (file_name(segment), self.spares.lock().pop());
-        match spare {
-            Some(spare) => self.volume.create_in(spare, &name),
-            None => self.volume.create(&name),
-        }
+        let spare = self.spares.lock().pop();
+        self.volume.create_in(spare, &file_name(segment))
     }
 
     /// A segment that has gone counts as damaged.

@@ -24,6 +24,7 @@ pub use self::trimming::TrimPoint;
 use crate::log::Log;
 use crate::record::{Key, Kind, Record};
 use crate::volume::Volume;
+use crate::voting::VotesEnd;
 use crate::{Disk, Error, Identity, Options, Recovery, VotingEntry, VotingHistory, VotingLog};
 
 /// A disk is short of space when less than this many times its reserve is free.
@@ -53,6 +54,7 @@ pub struct Store {
     refused_bytes: Arc<AtomicU64>,
     /// What batches must leave free beyond the reserve.
     cut_bytes: Arc<AtomicU64>,
+    votes_end: VotesEnd,
     recovery: Recovery,
 }
 
@@ -66,7 +68,7 @@ impl Store {
         let (log, recovery) = Log::open(Volume::new(disk, key), options)?;
         let handovers = Arc::new(RwLock::new(handovers::load(log.volume())?));
         let seal = Arc::new(RwLock::new(seal::load(&log)?));
-        let (trimmed_proofs, mending, refused_bytes, cut_bytes) = Default::default();
+        let (trimmed_proofs, mending, refused_bytes, cut_bytes, votes_end) = Default::default();
         Ok(Self {
             identity,
             log: Arc::new(log),
@@ -77,6 +79,7 @@ impl Store {
             mending,
             refused_bytes,
             cut_bytes,
+            votes_end,
             recovery,
         })
     }
@@ -103,7 +106,8 @@ impl Store {
 
     /// Opens the voting log, which must be done only once, and returns what it holds.
     pub fn open_voting_log(&self) -> Result<(VotingLog, VotingHistory), Error> {
-        VotingLog::open(self.log.volume().clone(), self.log.options().voting_file_bytes)
+        let file_bytes = self.log.options().voting_file_bytes;
+        VotingLog::open(self.log.volume().clone(), file_bytes, self.votes_end.clone())
     }
 
     /// What the voting log holds now, oldest first.
@@ -113,7 +117,7 @@ impl Store {
 
     /// The same, with a count of what is damaged.
     pub fn voting_history(&self) -> Result<VotingHistory, Error> {
-        VotingHistory::peek(self.log.volume())
+        VotingHistory::peek(self.log.volume(), &self.votes_end)
     }
 
     /// Saves the identity file again, unless both copies in it read back. Otherwise only a start reads it (W15).

@@ -175,3 +175,48 @@ fn a_real_folder_overwrites_its_segments_but_none_that_has_a_second_name() {
     drop(store);
     roll.check(&open().unwrap());
 }
+
+#[test]
+fn w1_no_vote_is_lost_and_none_seems_damaged_wherever_power_fails_in_a_reused_file() {
+    let mut old_tails = 0;
+    for (point, seed) in (0..150).flat_map(|point| (0..4).map(move |seed| (point, seed))) {
+        let disk = MemoryDisk::new(0).with_alignment(64 << seed);
+        let (store, mut durable) = (open_with(&disk, Options::tiny()), 0);
+        let (mut votes, _) = store.open_voting_log().unwrap();
+        let entries = |height| vec![vote(height); 1 + height as usize % 7];
+        disk.fail_after(Some(point));
+        while votes.prune(Height(durable) - 3).is_ok() && votes.append(entries(durable + 1)).is_ok()
+        {
+            durable += 1;
+            let history = store.voting_history().unwrap();
+            assert!(history.damaged == 0 && history.entries.ends_with(&entries(durable)));
+        }
+        disk.power_loss(seed << 32 | point);
+        let store = open_with(&disk, Options::tiny());
+        let size_bytes = disk.used_bytes();
+        let (_, history) = store.open_voting_log().unwrap();
+        old_tails += u32::from(size_bytes - disk.used_bytes() > 2_048);
+        assert_eq!((history.damaged, store.voting_history().unwrap().damaged), (0, 0));
+        assert!(history.entries.is_sorted_by_key(|it| it.keep_until));
+        for height in durable.saturating_sub(3) + 1..=durable {
+            let found = history.entries.iter().filter(|it| it.keep_until == Height(height));
+            assert!(found.eq(&entries(height)), "vote {height} of {durable}");
+        }
+    }
+    assert!(old_tails > 100, "only {old_tails} crashes left much of an old file");
+}
+
+#[test]
+fn a1_a_stop_still_finds_damage_to_the_last_vote_of_a_reused_file() {
+    let disk = MemoryDisk::new(0).with_alignment(256);
+    let store = open(&disk);
+    let (mut votes, _) = store.open_voting_log().unwrap();
+    for height in 1..=13 {
+        votes.prune(Height(height - 1)).and_then(|()| votes.append(vec![vote(height)])).unwrap();
+    }
+    let name = files(&disk, "votes-").pop().unwrap();
+    assert_eq!(disk.open(&name).unwrap().size_bytes().unwrap(), 1_024);
+    assert_eq!(store.voting_history().unwrap().damaged, 0);
+    flip(&disk, &name, 100);
+    assert_eq!(store.voting_history().unwrap().damaged, 1);
+}
