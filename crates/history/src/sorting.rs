@@ -1,5 +1,5 @@
 //! Sorting and merging items that begin with a hash. Those are spread evenly, so dealing them by their first
-//! digits leaves few to compare. A merge of twenty lists takes a quarter of a heap's time.
+//! digits leaves few to compare. A merge of twenty lists takes half of a heap's time.
 
 /// Two digits of this size tell most of a full cut's movements apart.
 const MOST_DIGIT_BITS: u32 = 12;

@@ -1,6 +1,6 @@
 //! Checksums with which the validator that has made a chunk reads it back.
 //!
-//! They are taken of each page just before its hash is, and cost a third as much to compare. They stop
+//! They are taken of each page just before its hash is, and are cheaper to compare. They stop
 //! only accidents, never leave memory, and serve only the archiver. Readers and the scrub hash every page.
 
 use twox_hash::XxHash3_64;
