@@ -26,14 +26,7 @@ impl Validator {
         mut restored: Restored,
         now: Now,
     ) -> Self {
-        let mut chain = Chain::new(&restored);
-        // S11: after an accepted loss, a block is written only once its batches have been seen.
-        if restored.has_accepted_loss || restored.acceptance.is_some() {
-            restored.newest = None;
-        } else {
-            chain.set_aside_beyond(config.unexecuted_weight);
-        }
-        restored.newest.iter().flat_map(|it| it.blocks.last()).for_each(|it| chain.skip_to(it));
+        let chain = chain_from(&mut restored, &config);
         let (committed, executed) = (chain.committed().height, chain.executed());
         let mut from_dissemination = Vec::new();
         let dissemination = Dissemination::new(
@@ -143,6 +136,18 @@ impl Validator {
             self.read_index.request(); // Readers may still wait for a poll of the last epoch.
         }
     }
+}
+
+fn chain_from(restored: &mut Restored, config: &Config) -> Chain {
+    let mut chain = Chain::new(restored);
+    // S11: after an accepted loss, a block is written only once its batches have been seen.
+    if restored.has_accepted_loss || restored.acceptance.is_some() {
+        restored.newest = None;
+    } else {
+        chain.set_aside_beyond(config.unexecuted_weight);
+    }
+    restored.newest.iter().flat_map(|it| it.blocks.last()).for_each(|it| chain.skip_to(it));
+    chain
 }
 
 fn for_dissemination(restored: &Restored) -> dissemination::Restored {
