@@ -19,8 +19,8 @@ pub struct Config {
     pub listener: TcpListener,
     /// The TCP congestion control to ask for, such as `bbr`. A kernel that lacks it keeps its own.
     pub congestion_control: Option<String>,
-    /// The least time between two looks at each lane's sockets, in the order of `Lane::ALL`. A frame
-    /// may wait this long to be read, and in return one wake-up serves many frames.
+    /// The time between two looks at a busy lane's sockets, in the order of `Lane::ALL`. A frame may
+    /// wait about this long to be read, and in return one wake-up serves many frames.
     pub poll_gaps: [Duration; 3],
     /// Among how many threads the peers' batch lanes are divided.
     pub batch_threads: NonZeroUsize,

@@ -7,7 +7,7 @@
 //!
 //! - Nothing is handed on before its record has been authenticated, and any error is final.
 //! - No nonce is used twice, and a key is [replaced](key::RECORDS_PER_KEY) well within its limit.
-//! - What no validator sends is refused: tickets, empty records, and keys that are changed too often.
+//! - What no validator sends is refused: tickets, padding, empty records, and keys that are changed too often.
 
 mod buffer;
 mod handshake;

@@ -156,11 +156,11 @@ fn record(key: &mut Key, kind: u8, content: &[u8]) -> Vec<u8> {
 }
 
 #[tokio::test]
-async fn records_may_come_a_byte_at_a_time_and_be_padded() {
+async fn records_may_come_a_byte_at_a_time() {
     let (mut socket, mut key, (mut reader, _kept)) = forger().await;
-    let padded = record(&mut key, 0, &[1, 0, DATA, 0, 0]);
+    let first = record(&mut key, DATA, &[1, 0]);
     let trickle = async {
-        for byte in [padded, record(&mut key, DATA, &[2])].concat() {
+        for byte in [first, record(&mut key, DATA, &[2])].concat() {
             send(&mut socket, &[byte]).await;
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
@@ -187,7 +187,7 @@ async fn nothing_is_read_of_a_record_that_is_changed_anywhere_or_of_any_after_it
 async fn what_no_validator_sends_ends_the_connection() {
     let cases: [fn(&mut Key) -> Vec<u8>; _] = [
         |key| record(key, DATA, b""),
-        |key| record(key, 0, &[0; 9]),
+        |key| record(key, 0, &[1, DATA, 0]),
         |key| record(key, DATA, &[1; MAX_CONTENT_BYTES + 1]),
         |key| record(key, HANDSHAKE, &[4, 0, 0, 0]),
         |key| record(key, HANDSHAKE, &key_update(false)),
