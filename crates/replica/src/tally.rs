@@ -14,9 +14,6 @@ use crate::repair::is_overdue;
 use crate::shared::Shared;
 use crate::uncut::LONGEST_CUT;
 
-/// The write log never grows to this. Its index is in memory, and a start reads all of it.
-const LONGEST_LOG_BYTES: u64 = 64 << 30;
-
 /// Says how much history is lacking, and which parts peers should be asked for.
 pub struct Tally {
     shared: Arc<Shared>,
@@ -86,8 +83,7 @@ impl Tally {
         let store = &self.shared.store;
         let log_bytes = store.segments().len().max(1) as u64 * store.options().segment_bytes;
         let free_bytes = store.available_bytes().unwrap_or(u64::MAX);
-        let room_bytes = (free_bytes.saturating_sub(store.reserved_bytes()))
-            .min(LONGEST_LOG_BYTES.saturating_sub(log_bytes));
+        let room_bytes = free_bytes.saturating_sub(store.reserved_bytes());
         (room_bytes as f64 / log_bytes as f64).min(1.0).powi(2)
     }
 

@@ -1,8 +1,9 @@
-//! A member that the quorum needs may lag in execution by any time, and goes on voting (C2, C13).
+//! A member that the quorum needs goes on voting, however far its execution lags (C2, C13).
 //!
 //! Seals and handovers need a quorum's execution, so they decide when it must catch up.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidewater_protocol::Uptime;
 
@@ -10,6 +11,10 @@ use super::Validator;
 use crate::catch_up::Purpose;
 use crate::results::Frontier;
 use crate::{Action, Ending, Missing, OwnLog};
+
+/// A payment is in the archive within ten minutes (A1). After nine without its seal, every member would
+/// copy all that is unsealed there, again and again.
+const LONGEST_WAIT_FOR_SEALS: Duration = Duration::from_secs(8 * 60);
 
 impl Validator {
     /// Does what a lag calls for. It comes after the chain has moved.
@@ -28,12 +33,21 @@ impl Validator {
             self.read_index.on_executed_elsewhere(header, log_end, actions);
         }
 
-        // A disk that is short for another reason gains nothing by a lower rate.
-        let is_overdue = Frontier::is_long(lag) || self.seals.is_overdue();
-        let headroom = if is_overdue { self.headroom } else { 1.0 };
-        self.dissemination.set_headroom(headroom);
-        self.dissemination
-            .set_execution_awaited(headroom < 1.0 || self.frontier.has_seen(now, Ending::Near));
+        self.dissemination.set_headroom(self.headroom());
+        self.dissemination.set_execution_awaited(self.is_execution_awaited(now));
+    }
+
+    /// A disk that is short for another reason than a lag gains nothing by a lower rate.
+    fn headroom(&self) -> f64 {
+        let is_overdue = Frontier::is_long(self.chain.execution_lag()) || self.seals.is_overdue();
+        if is_overdue { self.headroom } else { 1.0 }
+    }
+
+    /// C13: whether the disk, the archives or a handover cannot wait any longer.
+    pub(super) fn is_execution_awaited(&self, now: Uptime) -> bool {
+        self.headroom() < 1.0
+            || self.chain.execution_lag() > LONGEST_WAIT_FOR_SEALS
+            || self.frontier.has_seen(now, Ending::Near)
     }
 
     /// E14: whether a restart would take a vote away that the quorum needs. A member whose chain has

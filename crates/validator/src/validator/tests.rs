@@ -253,3 +253,15 @@ fn c11_without_room_for_commits_it_still_sees_who_votes() {
     hear(&mut validator, 1, tidewater_protocol::codec::decode(&vote).unwrap());
     assert!(validator.votes.voters(validator.now.uptime).contains(ValidatorIndex(1)));
 }
+
+#[test]
+fn c13_a_laggard_must_catch_up_before_seals_are_too_late_for_the_archive() {
+    let network = TestNetwork::new(4);
+    let is_awaited = [7, 9].map(|minutes| {
+        let first = network.block(network.committee.root(), START, &[]);
+        let last = network.block(first.reference(), START + Duration::from_secs(60 * minutes), &[]);
+        let commits = vec![network.commit(&[first, last])];
+        start(0, Restored { commits, ..Restored::default() }).is_execution_awaited(START_UPTIME)
+    });
+    assert_eq!(is_awaited, [false, true]);
+}
