@@ -74,7 +74,7 @@ fn e14_a_laggard_joins_once_the_quorum_can_spare_it() {
 }
 
 /// Those who keep up are just a quorum as the change is declared, and then one of them fails. To execute
-/// its way there would take the laggard over 20 s, and break P6.
+/// its way there would stop payments for 19 s, and break P6.
 #[test]
 fn c13_an_epoch_that_ends_all_the_same_stops_payments_only_for_a_join() {
     let faults = "

@@ -142,7 +142,8 @@ impl Frontier {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_testkit::{START_UPTIME, TestNetwork};
+    use tidewater_protocol::{BlockResults, Digest, Epoch, Handover};
+    use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 
     use super::*;
 
@@ -163,6 +164,37 @@ mod tests {
         assert_eq!(end(&[(1, 99, 0), (1, 99, 0), (2, 6, 60), (3, 6, 60)]), None);
         assert_eq!(end(&[(1, 99, 0), (2, 7, 70), (3, 6, 60)]), Some(70));
         assert_eq!(end(&[(1, 99, u64::MAX), (2, 7, 70), (3, 8, 80)]), Some(80));
+    }
+
+    /// The next epoch may have acked more, so that block covers no poll.
+    #[test]
+    fn c9_a_peer_never_names_the_last_block_of_its_epoch() {
+        let network = TestNetwork::new(4);
+        let mut frontier = Frontier::new(&network.committee);
+        for height in [1, 2] {
+            let results = BlockResults {
+                height: Height(height),
+                block: network.committee.root().digest,
+                timestamp: START,
+                date: None,
+                first_position: Position(height),
+                entry_count: 1,
+                root: Digest::default(),
+            };
+            let configuration = network.committee.configuration().clone();
+            let handover =
+                Handover { epoch: Epoch(1), last: results, configuration, results_root: None };
+            frontier.on_executed(&Executed {
+                results,
+                is_certified: false,
+                junk_bytes: Vec::new(),
+                skipped: Default::default(),
+                awaits_declarations: false,
+                handover: (height == 2).then(|| handover.into()),
+            });
+        }
+        let (height, log_end) = (Height(1), Position(2));
+        assert_eq!(frontier.own, Some(Progress { height, log_end, ending: Ending::Reached }));
     }
 
     #[test]
