@@ -9,6 +9,7 @@ pub(crate) fn write(number: &u64, writer: &mut impl Write) -> io::Result<()> {
     leb128::write::unsigned(writer, *number).map(drop)
 }
 
+#[inline]
 pub(crate) fn read(reader: &mut impl Read) -> io::Result<u64> {
     leb128::read::unsigned(reader).map_err(codec::invalid)
 }

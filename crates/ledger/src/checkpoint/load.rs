@@ -12,7 +12,7 @@ use borsh::BorshDeserialize;
 use rayon::prelude::*;
 use tidewater_protocol::{Position, Timestamp};
 
-use super::{Changed, Content, IdRun, Layout, PackedId, Summary, TableName};
+use super::{Changed, Content, Layout, Summary, TableName};
 use crate::accounts::{Accounts, List};
 use crate::books::{Book, Books};
 use crate::controls::{Control, Controls};
@@ -23,7 +23,7 @@ use crate::rows::{AccountKey, Rows, SLICE_ROWS, SliceMut, Standing};
 use crate::seen::{SeenId, SeenIds};
 use crate::table::RowNumber;
 use crate::window::{self, Window};
-use crate::{Bucket, Ledger};
+use crate::{Bucket, Fingerprint, Ledger, varint};
 
 /// A file does not hold what the layout says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -155,24 +155,28 @@ impl Tables<'_> {
                 self.absorb_rows(table, count as usize, bytes, number)?;
             }
             Content::Ids { .. } => {
-                while let Some((bucket, run)) = Option::<IdRun>::deserialize(bytes).ok()? {
-                    let last = run.iter().try_fold(0u64, |sum, it| sum.checked_add(it.gap));
-                    last.filter(|&it| Position(it) < self.next_position)?;
-                    let unpack = |position: &mut Position, PackedId { fingerprint, gap }| {
-                        *position = *position + gap;
-                        Some((fingerprint, *position))
-                    };
-                    if bucket >= Bucket::at(self.now) {
-                        ordered
-                            .ids
-                            .push((bucket, run.into_iter().scan(Position(0), unpack).collect()));
-                    }
+                while let Some((bucket, count)) = Option::<(_, u32)>::deserialize(bytes).ok()? {
+                    let run = self.read_ids(count as usize, bytes)?;
+                    ordered.ids.extend((bucket >= Bucket::at(self.now)).then_some((bucket, run)));
                 }
             }
             Content::Claims { .. } => ordered.claims = self.read_terms(bytes)?,
             Content::Window { .. } => ordered.window = self.read_terms(bytes)?,
         }
         Some(ordered)
+    }
+
+    /// Unpacks the list of an [`IdRun`](super::IdRun) in one pass. There are millions of ids, and
+    /// decoding them first took a sixth of a load.
+    fn read_ids(&self, count: usize, bytes: &mut &[u8]) -> Option<Vec<SeenId>> {
+        const BYTES: usize = size_of::<Fingerprint>();
+        let (mut run, mut position) = (Vec::with_capacity(count.min(bytes.len() / BYTES)), 0u64);
+        for _ in 0..count {
+            let fingerprint = *bytes.split_off(..BYTES)?.first_chunk()?;
+            position = position.checked_add(varint::read(bytes).ok()?)?;
+            run.push((fingerprint, Position(position)));
+        }
+        (Position(position) < self.next_position).then_some(run)
     }
 
     /// What each block has added for a term, unless that has ended.

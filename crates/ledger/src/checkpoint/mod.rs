@@ -76,11 +76,11 @@ enum TableName {
 /// Ids of one bucket, ascending by position.
 type IdRun = (Bucket, Vec<PackedId>);
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize)]
 struct PackedId {
     fingerprint: Fingerprint,
     /// From the position of the id before it in the run, or from 0.
-    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    #[borsh(serialize_with = "varint::write")]
     gap: u64,
 }
 
