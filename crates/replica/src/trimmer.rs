@@ -15,7 +15,7 @@ use crate::doubts::Cause;
 use crate::repair;
 use crate::shared::Shared;
 
-/// A start reads the whole log, so a longer one keeps nothing to fall back on. Local chunks serve then.
+/// Each review reads the whole log, so a longer one keeps nothing to fall back on. Local chunks serve then.
 const LONG_LOG_BYTES: u64 = 512 << 20;
 /// The archiver reads each new chunk anyway, so it gets this long in block time to spare trimming a read.
 const ARCHIVERS_TURN: Duration = Duration::from_secs(60);

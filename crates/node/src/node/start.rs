@@ -1,6 +1,6 @@
 //! From the files to a validator that votes, and then to one that has its ledger.
 //!
-//! A start first takes its disk to be sound. It reads no batch, and loads the ledger while it votes, so that
+//! A start first takes its disk to be sound. It reads no closed segment, and loads the ledger while it votes, so that
 //! a quorum waits for neither (W5). If the ledger cannot be loaded, it stops, and starts again thoroughly.
 
 use std::net::TcpListener;

@@ -70,17 +70,19 @@ impl Log {
         self.state.read().index.range(keys).collect()
     }
 
-    /// The start of a record's body, for a caller that has its own way to check it.
+    /// The start of a record's body, for a caller that has its own way to check it. Only the header is checked.
     pub fn read_unchecked_prefix(
         &self,
         location: Location,
         most_bytes: u32,
     ) -> Result<Vec<u8>, Error> {
         let Location { segment, extent } = location;
-        let body_bytes = extent.size_bytes.saturating_sub(HEADER_BYTES as u32);
-        let offset = extent.offset + HEADER_BYTES as u64;
-        let size_bytes = body_bytes.min(most_bytes).into();
-        self.segments.open(segment)?.read_bytes(offset, size_bytes)
+        let file = self.segments.open(segment)?;
+        let size_bytes = extent.size_bytes.min(HEADER_BYTES as u32 + most_bytes);
+        let mut bytes = file.read_bytes(extent.offset, size_bytes.into())?;
+        let header = file.seal().decode_header(&bytes, extent.offset);
+        header.ok_or_else(|| Error::damaged(file.name(), extent.offset))?;
+        Ok(bytes.split_off(HEADER_BYTES))
     }
 
     /// Ask this before the index: a record that is synced in between is then seen twice,

@@ -98,6 +98,18 @@ fn d7_a_segment_that_was_cut_short_claims_no_batch_that_it_has_lost() {
 }
 
 #[test]
+fn d7_a_list_claims_no_batch_that_reading_its_segment_would_not() {
+    let disk = MemoryDisk::new(0);
+    fill(&open(&disk), 10);
+    let found = |store: Store| store.uncommitted_batches(&[], START).unwrap().headers;
+    for offset in 0..200 {
+        flip(&disk, FIRST_SEGMENT, offset);
+        assert_eq!(found(open_with(&disk, quickly())), found(open(&disk)), "byte {offset}");
+        flip(&disk, FIRST_SEGMENT, offset);
+    }
+}
+
+#[test]
 fn w5_a_start_takes_the_headers_of_committed_batches_from_their_blocks() {
     let disk = MemoryDisk::new(0);
     let batches = fill(&open(&disk), 3);
