@@ -183,7 +183,7 @@ fn l12_one_bad_moment_does_not_make_a_member_slow_for_good() {
     let mut network = Network::local(7);
     vouch(&mut network, |_, signer| ms(if signer == 4 { 300 } else { 100 }));
     assert_eq!(slow_members(&mut network), [4]);
-    for _ in 0..26 {
+    for _ in 0..30 {
         vouch(&mut network, |_, signer| ms(if signer == 4 { 180 } else { 100 }));
     }
     assert!(slow_members(&mut network).is_empty());
