@@ -24,7 +24,6 @@ pub(crate) struct Strain {
     strained_until: Uptime,
     /// The members that say that they are strained. We may be one of them.
     flagged: SignerSet,
-    pub is_own_flag_honoured: bool,
     /// The members that have lately been far slower than most (L12).
     pub slow: SignerSet,
 }
@@ -68,17 +67,15 @@ impl Strain {
     /// Who steps back. If over `most` are strained, the rest could not do their work as well. Only the
     /// flags of those count who take part, or liars could make us needed by withholding their word,
     /// and take all those places too.
-    pub fn review(
-        &mut self,
+    pub fn stepping_back(
+        &self,
         takes_part: impl Fn(ValidatorIndex) -> bool,
         most: usize,
         limits: &Limits,
     ) -> SignerSet {
         let counts = |&member: &ValidatorIndex| member == limits.me || takes_part(member);
         let strained = SignerSet::from_iter(self.flagged.iter().filter(counts));
-        let do_flags_decide = do_flags_count(limits) && strained.len() <= most;
-        self.is_own_flag_honoured = do_flags_decide && strained.contains(limits.me);
-        if do_flags_decide {
+        if do_flags_count(limits) && strained.len() <= most {
             strained.iter().chain(self.slow.iter().filter(|it| !counts(it))).collect()
         } else {
             self.slow.clone()

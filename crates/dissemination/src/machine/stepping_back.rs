@@ -37,14 +37,9 @@ impl Dissemination {
         }
     }
 
-    /// Whether we step back on our own word.
-    pub(super) fn is_strained(&self) -> bool {
-        self.strain.is_own_flag_honoured
-    }
-
     pub(super) fn review_slow_members(&mut self, now: Uptime) {
         let takes_part = self.presence.takes_part(now, &self.limits);
-        let slow = self.strain.review(takes_part, self.committee.max_faulty(), &self.limits);
+        let slow = self.strain.stepping_back(takes_part, self.committee.max_faulty(), &self.limits);
         self.presence.slow = slow;
         self.limits.is_slow = self.presence.is_slow(self.limits.me);
         self.limits.slow_authors = self.presence.slow.len().min(self.limits.live_authors / 2);

@@ -46,7 +46,6 @@ fn d24_a_needed_member_steps_back_within_200_ms_and_returns_soon_after() {
     starve(&mut cluster, &[4], 16, 96);
     assert!(cluster.batches_by(0).last().unwrap().header().excused.contains(ValidatorIndex(4)));
     assert!(cluster.turns_clients_away(4));
-    assert!(cluster.input(4, |machine, _, _| machine.gives_way()), "though a client waits");
     cluster.run(ms(600));
     assert!(slow_at(&cluster, 0).is_empty() && !cluster.turns_clients_away(4));
 }
