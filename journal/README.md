@@ -249,6 +249,11 @@ Read these twelve first. Each is listed again under its subject.
 - [A horizon applies once](a-horizon-applies-once.md)
 - [One answer in Python and Java](one-answer-in-python-and-java.md)
 - [One place says "final"](one-place-says-final.md)
+- [A lag without a wall](a-lag-without-a-wall.md)
+- [Fewer copies, and fewer wake-ups](fewer-copies-and-wake-ups.md)
+- [Needed members, on 100 hosts](needed-members-on-hosts.md)
+- [Syncs come first](syncs-come-first.md)
+- [Voting before loading](voting-before-loading.md)
 
 ## The connector, the corridor and the gateway
 
@@ -295,6 +300,7 @@ Read these twelve first. Each is listed again under its subject.
 - [Trying to break the last changes before the release](breaking-the-release.md)
 - [The last independent check before release 0.1](the-last-independent-check.md)
 - [What the fixes after a2ceeff6 cost, and what their tests taught](cost-of-the-fixes-after-a2ceeff6.md)
+- [What the signers remember of a loss](what-the-signers-remember.md)
 
 ## Bugs
 

@@ -111,9 +111,9 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [golive-1: an issuer's recovery key could not stop a thief](golive-1-an-issuers-recovery-key-cannot-stop-a-thief.md)
 - [golive-2: a change of keys changed no key, and said "In force"](golive-2-a-change-of-keys-changes-no-key.md)
 - [quorum-1: turning seizure off got honest validators banned](quorum-1-seizure-across-a-handover-bans-honest-validators.md)
-- [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md): **open**
+- [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md)
 - [warden-7: a change of keys took a move back](warden-7-a-change-of-keys-takes-a-move-back.md)
-- [warden-9: a new machine silences its member's present validator](warden-9-a-new-machine-silences-the-present-one.md): **open**
+- [warden-9: a new machine silences its member's present validator](warden-9-a-new-machine-silences-the-present-one.md)
 
 ## Accepted losses
 
@@ -127,7 +127,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [loss-1: the awaited member answers without its archive, so archived payments are undone](loss-1-a-member-answers-without-its-archive.md)
 - [loss-2: the furthest member died during the roll call, and `--without` did not help](loss-2-the-furthest-member-dies.md)
 - [loss-3: a wipe forgets who is left out](loss-3-a-wipe-forgets-who-is-left-out.md)
-- [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md): **open**
+- [loss-4: a member that is left out hands its lost handover to clients](loss-4-a-lost-handover-stops-clients.md)
 - [loss-5: a late archive brought undone blocks into a folder that knew of the loss](loss-5-a-late-archive-from-before-a-loss.md)
 - [loss-5: a signer that could not be asked was taken to know of no loss](loss-5-a-signer-that-cannot-be-asked.md)
 - [loss-6: a changed digit in the record of a loss let undone blocks in](loss-6-a-changed-digit-in-the-record.md)
@@ -183,11 +183,11 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [wreck-2: an acceptance outlived its loss block](wreck-2-an-acceptance-outlived-its-loss-block.md)
 - [wreck-3: an upgrade after an old loss halted](wreck-3-an-upgrade-after-an-old-loss-halted.md)
 - [wreck-4: an earlier loss ended an acceptance](wreck-4-an-earlier-loss-ended-an-acceptance.md)
-- [ebb-1: a kept loss block ended a new acceptance](ebb-1-a-kept-loss-block-ended-an-acceptance.md): **open**
-- [ebb-2: a member misses the loss block, and then waits for all](ebb-2-a-member-misses-the-loss-block.md): **open**
+- [ebb-1: a kept loss block ended a new acceptance](ebb-1-a-kept-loss-block-ended-an-acceptance.md)
+- [ebb-2: a member misses the loss block, and then waits for all](ebb-2-a-member-misses-the-loss-block.md)
 - [ebb-3: a replaced block pays an expired order](ebb-3-a-replaced-block-pays-an-expired-order.md): **open**
 - [ebb-4: a rejected order outlives the loss block](ebb-4-a-rejected-order-outlives-the-loss-block.md): **open**
-- [ebb-5: a wipe opened an old acceptance](ebb-5-a-wipe-opened-an-old-acceptance.md): **open**
+- [ebb-5: a wipe opened an old acceptance](ebb-5-a-wipe-opened-an-old-acceptance.md)
 - [ebb-6: a repeated acceptance halts a bare quorum](ebb-6-a-repeated-acceptance-halts-a-bare-quorum.md): **open**
 
 ## The ledger
@@ -235,19 +235,19 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [hosts-1: with a third down, the slowest survivor sets the pace](hosts-1-the-slowest-survivor-sets-the-pace.md): **open**
 - [campaign-45: a change of members waits for archives, and then for restores](campaign-45-a-change-waits-for-archives.md): **open**
 - [campaign-46: under siege, a client without a token waited 12 s](campaign-46-a-stranger-under-siege.md): **open**
-- [campaign-43: a member with late syncs stays 20 s behind for as long as it is busy](campaign-43-late-syncs-put-execution-off.md): **open**
+- [campaign-43: a member with late syncs stays 20 s behind for as long as it is busy](campaign-43-late-syncs-put-execution-off.md)
 - [known-18: a refusal that waited for its poll took everybody's room](known-18-a-waiting-refusal-took-the-room.md)
 - [known-22: a quorum with old disks gives no receipts until it has caught up](known-22-a-quorum-with-old-disks.md): **open**
 - [known-28: among four, one liar drew history at full rate without end](known-28-one-liar-draws-history.md)
 - [known-32: among many heavy clients, light ones get no favour](known-32-light-clients-in-a-crowd.md)
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md): **open**
 - [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md): **open**
-- [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md): **open**
+- [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md)
 - [brink-1: with f down, one slow member stopped every confirmed read](brink-1-slow-member-stops-reads-and-references.md)
-- [brink-2, quorum-2: a clock that steps 0.8 s ahead cuts the network to a quarter](brink-2-a-small-clock-step-throttles-the-network.md): **open**
-- [brink-3: late syncs at f+1 members cut the network to a third](brink-3-late-syncs-throttle-the-network.md): **open**
-- [brink-4: with f down, a lagging member keeps a client from finding the end of the log](brink-4-the-end-of-the-log-needs-a-quorum.md): **open**
-- [listed-12, listed-21: a member that catches up misjudges its own lag](listed-12-a-returners-backlog-counts-as-a-wait.md): **open**
+- [brink-2, quorum-2: a clock that steps 0.8 s ahead cuts the network to a quarter](brink-2-a-small-clock-step-throttles-the-network.md)
+- [brink-3: late syncs at f+1 members cut the network to a third](brink-3-late-syncs-throttle-the-network.md)
+- [brink-4: with f down, a lagging member keeps a client from finding the end of the log](brink-4-the-end-of-the-log-needs-a-quorum.md)
+- [listed-12, listed-21: a member that catches up misjudges its own lag](listed-12-a-returners-backlog-counts-as-a-wait.md)
 - [quorum-3: a member that was paused waited as long again](quorum-3-a-paused-member-waits-as-long-again.md)
 - [turncoat-3: one liar made a chosen validator refuse its clients](turncoat-3-late-batches-shut-an-honest-validator.md)
 - [stall-1: the change of a wallet went to an issuer](stall-1-a-change-went-to-another-wallet.md)
@@ -589,7 +589,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [admitted-23: with a horizon, a loss emptied a kept folder](admitted-23-a-loss-emptied-a-folder-with-a-horizon.md)
 - [courier-2: the receipt of a refused or cancelled payment said "applied"](courier-2-a-refusals-receipt-said-applied.md)
 - [final-1: a cancellation that met another note was not kept against a loss](final-1-a-cancellation-that-met-a-note-was-not-kept.md)
-- [final-2: eight fees hide the plain payment after them](final-2-eight-fees-hide-a-plain-payment.md): **open**
+- [final-2: eight fees hide the plain payment after them](final-2-eight-fees-hide-a-plain-payment.md)
 - [final-3: the first release pays what another folder has paid](final-3-the-first-release-pays-what-another-folder-has-paid.md): **open**
 - [final-4: a seizure of version 7 is made again](final-4-a-seizure-of-version-7-is-made-again.md): **open**
 - [ledgerside-3: one key of a policy made look-ups and cancellations say "paid"](ledgerside-3-one-key-made-a-reference-look-paid.md)
@@ -610,7 +610,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [teller-5: a file in dollars was paid in pesos](teller-5-a-file-in-dollars-was-paid-in-pesos.md)
 - [teller-6: a late draft was "rejected", and its reference stayed free](teller-6-a-late-draft-was-called-final.md)
 - [teller-7: three ways past the check of leading zeros](teller-7-three-ways-past-the-check-of-zeros.md)
-- [teller-8: a run that had begun exited with 1](teller-8-a-begun-run-exited-with-1.md): **open**
+- [teller-8: a run that had begun exited with 1](teller-8-a-begun-run-exited-with-1.md)
 - [teller-9: `pay-file` called a settled hold's reference rejected](teller-9-pay-file-called-a-settled-hold-rejected.md)
 - [teller-10: a corrected payment that is made plainly counts as a fee](teller-10-a-corrected-plain-payment-counts-as-a-fee.md): **open**
 
@@ -828,7 +828,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [remit-8: the travel rule's details go to a web proxy](remit-8-details-go-to-a-web-proxy.md)
 - [remit-9: a dead member's pass hides the wallet's own](remit-9-a-dead-pass.md)
 - [sluice-1: the advised encoding paid a reference again](sluice-1-the-advised-encoding-paid-again.md)
-- [sluice-2: a second rewind for one loss filed credits that the bank had booked](sluice-2-an-old-loss-filed-booked-credits.md): **open**
+- [sluice-2: a second rewind for one loss filed credits that the bank had booked](sluice-2-an-old-loss-filed-booked-credits.md)
 - [sluice-3: a wallet that came back to `--key` had a gap](sluice-3-a-wallet-that-came-back-had-a-gap.md): **open**
 - [sluice-4: the stop for a new wallet ended although nothing was filed](sluice-4-any-from-ended-the-stop.md)
 - [sluice-5: a batch to a listed firm swamps the group wallet's signer](sluice-5-remittances-swamp-the-group-signer.md): **open**
@@ -836,9 +836,9 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [sluice-7: a single payment waited for a whole batch of refunds](sluice-7-a-batch-of-refunds-held-up-the-rest.md)
 - [sluice-8: a wallet that was added at a restore was filed behind the readers](sluice-8-a-wallet-that-was-added-at-a-restore.md)
 - [sluice-9: with a horizon, a paid refund was told `rejected`, or paid again](sluice-9-a-paid-refund-was-told-am09.md)
-- [sluice-12: what was paid under a doubled header is paid again](sluice-12-a-doubled-header-is-paid-again.md): **open**
-- [sluice-10: a wallet that is added at a restore of the whole machine is filed behind its readers](sluice-10-a-wallet-added-at-a-whole-restore.md): **open**
-- [sluice-11: an acknowledged gap is filed after all](sluice-11-an-acknowledged-gap-is-filed.md): **open**
+- [sluice-12: what was paid under a doubled header is paid again](sluice-12-a-doubled-header-is-paid-again.md)
+- [sluice-10: a wallet that is added at a restore of the whole machine is filed behind its readers](sluice-10-a-wallet-added-at-a-whole-restore.md)
+- [sluice-11: an acknowledged gap is filed after all](sluice-11-an-acknowledged-gap-is-filed.md)
 
 ## The ISO 20022 gateway
 
@@ -891,7 +891,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [tellers-12: the gateway rejected a paid transaction whose UETR had become empty](tellers-12-an-empty-uetr.md)
 - [tellers-13: a return was asked for the `OrgnlClrSysRef` that it had](tellers-13-a-clearing-reference-is-ignored.md)
 - [twins-1: the gateway rejected copies of debts that were paid](twins-1-rejections-of-paid-debts.md)
-- [twins-2: the twin of a payment of 5a038357 got ACSC](twins-2-an-old-payments-twin.md): **open**
+- [twins-2: the twin of a payment of 5a038357 got ACSC](twins-2-an-old-payments-twin.md)
 - [vetoes-4: the gateway read the debits for each invalid transaction](vetoes-4-a-reading-for-each-invalid-transaction.md)
 - [admitted-12: a damaged copy of a paid debt got `RJCT`](admitted-12-a-damaged-amount.md)
 - [admitted-13: a twin with the next day's date was paid again](admitted-13-a-redated-twin.md)
@@ -902,7 +902,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [listed-4: a copy without its UETR and with a damaged amount got `RJCT`](listed-4-a-damaged-amount.md)
 - [listed-5: a folder's undone rejection answered for an alias](listed-5-the-folder-outranks-the-book.md)
 - [listed-22: the gateway took any price if the message had no rate](listed-22-any-price.md): **open**
-- [listed-28: a later date freed the copy of a payment from before the book](listed-28-a-redated-copy-of-an-old-payment.md): **open**
+- [listed-28: a later date freed the copy of a payment from before the book](listed-28-a-redated-copy-of-an-old-payment.md)
 - [outer-4: the gateway dropped lines of its settings, and paid again](outer-4-dropped-lines-of-settings.md)
 - [suspect-1: a paid transaction without a UETR got `AM05` for the next day's date](suspect-1-the-next-days-date.md)
 - [suspect-2: a damaged copy that had gained a UETR got `RJCT`](suspect-2-a-damaged-copy-with-a-new-uetr.md)
@@ -915,7 +915,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [swift-6: the gateway's cap missed a connector's refund](swift-6-the-gateway-missed-a-refund.md)
 - [swift-7: an undone rejection hid a paid twin](swift-7-an-undone-rejection-hides-a-twin.md)
 - [swift-8: a late payment by a gateway of 0ee91255 had no twin](swift-8-an-old-gateways-late-payment.md)
-- [swift-9: a loss and a respelling undid `AM05`](swift-9-a-loss-undoes-am05.md): **open**
+- [swift-9: a loss and a respelling undid `AM05`](swift-9-a-loss-undoes-am05.md)
 - [swift-10: an outage was waited out for each transaction](swift-10-an-outage-for-each-transaction.md)
 - [mirror-1: a replaced TxId rejected a paid debt](mirror-1-a-replaced-txid-rejected-a-paid-debt.md)
 - [mirror-2: an undone key rejected a damaged copy](mirror-2-an-undone-key-rejected-a-damaged-copy.md)
