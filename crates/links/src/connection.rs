@@ -1,7 +1,7 @@
 //! Carries frames both ways over one authenticated connection, until it ends.
 
 use std::convert::Infallible;
-use std::io;
+use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -10,13 +10,12 @@ use bytes::{BufMut, Bytes};
 use parking_lot::Mutex;
 use rustls::AlertDescription;
 use tidewater_protocol::{Epoch, Lane, ValidatorIndex};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::task::JoinSet;
 
 use crate::frame::{EPOCH_BYTES, HEADER_BYTES, Header};
 use crate::heartbeat::Heartbeat;
 use crate::link::{Link, PeerLinks, Terms};
-use crate::records::{self, Reader, Writer};
 use crate::rekeying::{Keys, Proof};
 use crate::renewal::Renewal;
 use crate::socket::{Controls, Stream};
@@ -79,10 +78,8 @@ struct Connection {
 /// Runs `stream` as the connection of `lane` to `peer`. Dropping the future closes it.
 pub(crate) async fn carry(peer: &Arc<PeerLinks>, lane: Lane, stream: Stream) {
     let keys = Keys::of(&stream, peer.terms.borrow().own.clone());
-    let parts =
-        keys.and_then(|keys| Ok((Controls::of(&stream)?, keys, records::take_over(stream)?)));
-    let (controls, keys, (reader, writer)) = match parts {
-        Ok(parts) => parts,
+    let (controls, keys) = match keys.and_then(|keys| Ok((Controls::of(&stream)?, keys))) {
+        Ok(both) => both,
         Err(error) => return tracing::warn!(peer = %peer.id(), %error, "cannot keep a connection"),
     };
     // Repair wants all that its path can carry, and nobody's vote waits for it.
@@ -91,6 +88,7 @@ pub(crate) async fn carry(peer: &Arc<PeerLinks>, lane: Lane, stream: Stream) {
     let heartbeat = Heartbeat::new();
     let connection =
         Arc::new(Connection { peer: peer.clone(), lane, heartbeat, controls, keys, renewal });
+    let (reader, writer) = tokio::io::split(stream);
     let reset = peer.reset.notified();
     let _up = peer.mark_up(lane);
     let reason = tokio::select! {
@@ -122,7 +120,7 @@ impl Connection {
         self.peer.lane(self.lane)
     }
 
-    async fn read(self: Arc<Self>, mut reader: Reader) -> Ending {
+    async fn read(self: Arc<Self>, mut reader: ReadHalf<Stream>) -> Ending {
         let mut awaited = Epoch(0);
         loop {
             let mut header = [0; HEADER_BYTES];
@@ -149,7 +147,7 @@ impl Connection {
 
     /// Not reading would still let a flooder fill the kernel's buffer, megabytes for each
     /// connection, at the cost of everyone who shares a link with either of us.
-    async fn read_until_shut(self: &Arc<Self>, reader: Reader) -> Ending {
+    async fn read_until_shut(self: &Arc<Self>, reader: ReadHalf<Stream>) -> Ending {
         let mut shut_until = self.link().shut_until.subscribe();
         let until = tokio::select! {
             biased;
@@ -305,7 +303,7 @@ impl Connection {
         Ok(spare::lend(message.into_inner()))
     }
 
-    async fn write(self: Arc<Self>, mut writer: Writer) -> Ending {
+    async fn write(self: Arc<Self>, mut writer: WriteHalf<Stream>) -> Ending {
         let mut frames = Vec::new();
         loop {
             self.link().outbox.take(&mut frames).await;
@@ -320,7 +318,7 @@ impl Connection {
             if let Some(proof) = self.keys.show(&self.peer.terms.borrow().own) {
                 frames.insert(0, proof);
             }
-            writer.write(frames.iter().map(Frame::as_bytes)).await?;
+            write_together(&mut writer, &frames).await?;
             let size_bytes: usize = frames.drain(..).map(|frame| frame.size_bytes()).sum();
             self.link().counters.sent_bytes.fetch_add(size_bytes as u64, Relaxed);
             // A thread that was woken to send has not looked at its sockets. This makes it look
@@ -328,4 +326,20 @@ impl Connection {
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Frames that waited together share TLS records and a system call.
+async fn write_together(
+    writer: &mut (impl AsyncWrite + Unpin),
+    frames: &[Frame],
+) -> io::Result<()> {
+    let mut slices: Vec<_> = frames.iter().map(|frame| IoSlice::new(frame.as_bytes())).collect();
+    let mut unwritten = slices.as_mut_slice();
+    while !unwritten.is_empty() {
+        match writer.write_vectored(unwritten).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            written_bytes => IoSlice::advance_slices(&mut unwritten, written_bytes),
+        }
+    }
+    writer.flush().await
 }

@@ -114,7 +114,7 @@ impl Dialer {
         let connector = own.connector(peers_key, self.lane).map_err(io::Error::other)?;
         let handshake = connector.connect(transport);
         let mut stream = timeout(listener::HANDSHAKE_TIMEOUT, handshake).await??;
-        socket::tune(&stream, self.congestion_control.as_deref());
+        socket::tune(&mut stream, self.congestion_control.as_deref());
         stream.write_u64(self.process).await?;
         stream.flush().await?;
         Ok(stream)

@@ -38,7 +38,6 @@ mod listener;
 mod lookups;
 mod outbox;
 mod private_line;
-mod records;
 mod rekeying;
 mod renewal;
 mod rest;

@@ -90,7 +90,7 @@ impl Listener {
         if !caller.links.admits(process) {
             return Err(io::Error::other("another process is connected with this key"));
         }
-        socket::tune(&stream, self.congestion_control.as_deref());
+        socket::tune(&mut stream, self.congestion_control.as_deref());
         let passed = caller.inlets[lane as usize].try_send(stream);
         passed.map_err(|_| io::Error::other("the peer connects too often"))
     }

@@ -4,17 +4,17 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_protocol::{Lane, LinkKey};
-use tokio::net::{TcpListener, ToSocketAddrs, lookup_host};
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpStream, ToSocketAddrs, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsStream;
 
 use crate::listener::{ACCEPT_RETRY_DELAY, HANDSHAKE_TIMEOUT, Handshakes, SPARE_HANDSHAKES};
-use crate::records::Transport;
 use crate::tls::Identity;
 use crate::{dialer, socket};
 
 /// A connection on which each end has proven its key.
-pub type Line = TlsStream<Transport>;
+pub type Line = TlsStream<BufReader<TcpStream>>;
 
 /// One end of such connections.
 pub struct LineEnd(Identity);
@@ -71,8 +71,6 @@ impl LineEnd {
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::TcpStream;
-
     use std::time::Duration;
 
     use tidewater_protocol::WalletKey;

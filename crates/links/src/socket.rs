@@ -4,15 +4,17 @@ use std::io;
 use std::time::Duration;
 
 use socket2::{SockRef, Socket};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-use crate::records::Transport;
-
+/// rustls asks its transport for 4 KiB at a time. The buffer makes that one system call a batch.
+pub(crate) type Transport = BufReader<TcpStream>;
 pub(crate) type Stream = TlsStream<Transport>;
 
-/// What the kernel still takes on a lane that is shut.
-const SHUT_WINDOW_BYTES: usize = 128 * 1024;
+const READ_BUFFER_BYTES: usize = 128 * 1024;
+/// How much rustls may encrypt ahead of one write to the socket.
+const WRITE_BUFFER_BYTES: usize = 256 * 1024;
 /// Beyond what is in flight, the kernel holds this much. The rest waits in the outbox, where it is
 /// counted, and shared between peers.
 #[cfg(target_os = "linux")]
@@ -23,15 +25,19 @@ const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(20);
 
 pub(crate) fn transport(socket: TcpStream) -> io::Result<Transport> {
     socket.set_nodelay(true)?;
-    Ok(Transport::new(socket))
+    Ok(BufReader::with_capacity(READ_BUFFER_BYTES, socket))
 }
 
 /// Prepares an authenticated stream for its lane.
 ///
 /// Buffer sizes are left to the kernel: setting one turns its own tuning off, and is capped far
 /// lower than that tuning is on an unconfigured machine.
-pub(crate) fn tune(stream: &Stream, congestion_control: Option<&str>) {
-    if let Err(error) = tune_kernel(&stream.get_ref().0.socket, congestion_control) {
+pub(crate) fn tune(stream: &mut Stream, congestion_control: Option<&str>) {
+    match stream {
+        Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES)),
+        Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES)),
+    }
+    if let Err(error) = tune_kernel(stream.get_ref().0.get_ref(), congestion_control) {
         tracing::debug!(%error, "the kernel refused a socket option");
     }
 }
@@ -57,7 +63,7 @@ fn tune_kernel(_: &TcpStream, _: Option<&str>) -> io::Result<()> {
 
 /// Has the calling thread's runtime watch the stream, instead of the one that accepted it.
 pub(crate) fn adopt(stream: &mut Stream) -> io::Result<()> {
-    let socket = &mut stream.get_mut().0.socket;
+    let socket = stream.get_mut().0.get_mut();
     *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
     Ok(())
 }
@@ -67,13 +73,13 @@ pub(crate) struct Controls(Socket);
 
 impl Controls {
     pub(crate) fn of(stream: &Stream) -> io::Result<Self> {
-        SockRef::from(&stream.get_ref().0.socket).try_clone().map(Self)
+        SockRef::from(stream.get_ref().0.get_ref()).try_clone().map(Self)
     }
 
     /// Stops the peer's sending while ours goes on. This is permanent, since the kernel never again
     /// tunes a buffer whose size was set.
     pub(crate) fn close_receive_window(&self) -> io::Result<()> {
-        self.0.set_recv_buffer_size(SHUT_WINDOW_BYTES)
+        self.0.set_recv_buffer_size(READ_BUFFER_BYTES)
     }
 }
 

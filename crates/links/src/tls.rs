@@ -22,8 +22,7 @@ use rustls::{
 use tidewater_protocol::Lane;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::records::Transport;
-use crate::socket::Stream;
+use crate::socket::{Stream, Transport};
 
 /// The DER that precedes the 32 bytes of an Ed25519 key (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -38,11 +37,11 @@ pub(crate) struct Identity {
 }
 
 /// Opens one lane to one peer.
-pub(crate) struct Connector(ClientConfig);
+pub(crate) struct Connector(TlsConnector);
 
 /// Admits the peers that are meant to dial us, on any lane.
 pub(crate) struct Acceptor {
-    config: ServerConfig,
+    tls: TlsAcceptor,
     protocols: [Vec<u8>; 3],
 }
 
@@ -88,8 +87,7 @@ impl Identity {
             .with_client_cert_resolver(Arc::new(own_key));
         config.alpn_protocols = vec![self.protocol(&public_key, lane)];
         config.resumption = Resumption::disabled();
-        config.enable_secret_extraction = true;
-        Ok(Connector(config))
+        Ok(Connector(Arc::new(config).into()))
     }
 
     pub(crate) fn acceptor(
@@ -105,8 +103,7 @@ impl Identity {
         config.alpn_protocols = protocols.to_vec();
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        config.enable_secret_extraction = true;
-        Ok(Acceptor { config, protocols })
+        Ok(Acceptor { tls: Arc::new(config).into(), protocols })
     }
 
     fn pin(&self, peers: impl IntoIterator<Item = [u8; 32]>) -> Arc<PinnedKeys> {
@@ -123,10 +120,7 @@ impl Connector {
     pub(crate) async fn connect(&self, transport: Transport) -> io::Result<Stream> {
         // The key is what is checked. An address as the name keeps it out of the handshake.
         let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-        let mut config = self.0.clone();
-        config.key_log = transport.key_log();
-        let handshake = TlsConnector::from(Arc::new(config)).connect(name, transport);
-        Ok(handshake.await.map_err(explain)?.into())
+        Ok(self.0.connect(name, transport).await.map_err(explain)?.into())
     }
 }
 
@@ -151,9 +145,7 @@ impl Acceptor {
         &self,
         transport: Transport,
     ) -> io::Result<([u8; 32], Lane, Stream)> {
-        let mut config = self.config.clone();
-        config.key_log = transport.key_log();
-        let stream = Stream::from(TlsAcceptor::from(Arc::new(config)).accept(transport).await?);
+        let stream = Stream::from(self.tls.accept(transport).await?);
         let (peer, session) = (peers_key(&stream), stream.get_ref().1);
         let lane = Lane::ALL
             .into_iter()
@@ -283,7 +275,8 @@ mod tests {
         let key_of = |it: &Identity| it.public_key().try_into().unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         for (answering, is_taken) in [(&peer, true), (&impostor, false)] {
-            let Acceptor { mut config, protocols } = peer.acceptor([key_of(&caller)]).unwrap();
+            let Acceptor { tls, protocols } = peer.acceptor([key_of(&caller)]).unwrap();
+            let mut config = ServerConfig::clone(tls.config());
             config.cert_resolver = Arc::new(OwnKey { key: answering.key.clone(), protocols });
             let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
             let (far, _) = listener.accept().await.unwrap();
