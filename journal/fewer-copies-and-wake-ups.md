@@ -19,8 +19,8 @@ This is `perf` on nine of those hosts (Zen 4), in cores. The last column is what
 
 | change | measured | before | after |
 |---|---|---|---|
-| The links open and seal TLS records themselves (cca03c68) | ten validators on a Zen 3: the batch lanes, µs a transfer | 1.81, 1.66, 1.86 | 1.47, 1.55, 1.52 |
-| That, and long frames are sealed where they lie (50616a65) | 100 hosts (Zen 5): copies in the batch lanes, cores | 0.016 | 0.004 |
+| **Taken back:** the links open and seal TLS records themselves (cca03c68) | ten validators on a Zen 3: the batch lanes, µs a transfer | 1.81, 1.66, 1.86 | 1.47, 1.55, 1.52 |
+| **Taken back:** that, and long frames are sealed where they lie (50616a65) | 100 hosts (Zen 5): copies in the batch lanes, cores | 0.016 | 0.004 |
 | A lane's threads look at their sockets together (cf2fa0d6) | the example `cost`: wake-ups of the core, a second | 848, 788, 803 | 570, 664, 574 |
 | Instructions are read before the sync (c36ccf5a) | the ten: the log's time over the chunker's, which did not change | 1.44, 1.32, 1.40 | 1.42, 1.38, 1.44 |
 | Freed memory goes back once a minute, and not every 10 s (e5569ec6) | two validators at 40,000 a second: page faults a second, in seconds 38 to 68 | 3,900, 4,500, 2,000 | 1,500, 640, 910 |
@@ -35,22 +35,26 @@ The ten had a machine to themselves, but its host's other tenants moved every th
 **Looking together gained less than we expected.** We had counted on groups of 500 signatures in place of 300, and on fewer syncs. But the same hosts made 9.4 joint checks and 13.0 syncs a block with it, and 9.5 and 13.6 without, and the curve's arithmetic fell only from 0.101 cores to 0.093. We infer that a crowded host gathers by itself.
 The ten could not show it either, since each of their own batches ends a rest, and those came ten times too often.
 
-### Records
+### Records of our own, which lost
 
 rustls copied each byte that came three times, through buffers of its connection. With 99 peers those are never in the cache. [Earlier](cpu-and-the-vote-path.md#what-stands-in-the-way) we had priced its unbuffered interface at 0.01 cores, since that still copies.
-Now rustls makes the handshake and hands over its keys, as it would to a kernel. All connections of a thread share a buffer, a record is opened in it, and its content is copied once. The cipher and the bytes on the wire are the same.
+In cca03c68, 50616a65 and 486580a9, rustls made the handshake and handed over its keys, as it would to a kernel. All connections of a thread shared a buffer, a record was opened in it, and its content was copied once. The bytes on the wire were the same.
 
-- **The price is 575 lines of cryptographic plumbing that nobody has audited.** Its tests run against rustls in both directions, across changes of keys, and with every byte of a record changed. A rolling upgrade from a2ceeff6 held under load.
-- rustls gives the traffic secrets, which the next keys need, only to a key log. Each session has its own, in memory. A session whose keys are no longer those of its secrets is refused, or we would use nonces twice.
-- Padding, empty records and a key that is changed within 1,024 records end the connection. They would cost us work that counts towards no rate.
+**On 100 hosts (Zen 5) it saved 0.02 to 0.04 of 1.28 cores, and we removed it.** That does not pay for 575 lines with a key schedule of our own, which nobody has audited. On Zen 4 we estimate 0.06, and did not run it there.
+
+- Its tests ran against rustls in both directions, across changes of keys, and with every byte of a record changed. A rolling upgrade from a2ceeff6 held under load.
+- rustls gives the traffic secrets, which the next keys need, only to a key log. A session whose keys were no longer those of its secrets had to be refused, or we would have used nonces twice.
+- Padding, empty records and a key that is changed within 1,024 records ended the connection, since they cost us work that counts towards no rate.
 
 **The copies were slow for a reason that we found late.** On a Zen 3, `memcpy` of 16 KB in the cache runs at 55 to 95 GB/s. If the target lies 5 or 27 bytes beyond the source within a page, it runs at **1.8 to 2.7**. That is the processor's string copy, which the C library uses for such sizes.
-A record's header has five bytes, and long frames begin at a page. So our first version met it whenever it sent. Long frames are now sealed from where they lie. With `glibc.cpu.x86_rep_movsb_threshold` set high all offsets ran alike, but no large copy is left that needs it.
+A record's header has five bytes, and long frames begin at a page. So our first version met it whenever it sent. We suspect that rustls meets it too, and that this explains the 0.069 on Zen 4.
+With `GLIBC_TUNABLES=glibc.cpu.x86_rep_movsb_threshold=0x40000000`, all offsets ran at over 40 GB/s. We have not tried that on a validator.
 
 ### Freed memory
 
 [The delay of 10 s](fewer-passes.md) was meant to outlast a cut. But the resident size still rose and fell by 100 MB, and faults never settled. We infer that the allocator returns all of its slack at each interval, however lately it was used.
 With the longer delay the resident size after a minute was 830 MB, against 790 to 900. A run of 25 s on hosts cannot show the gain, since its memory is still growing. The price: what a burst took is returned up to a minute later.
+In the pair below, the median host ended with 1,312 MB in place of 1,263. The largest had 2,372 in place of 1,715, but it had lost two cores and executed 10 s late, which fills the cache of batches. The bound there was 31,316 MiB.
 
 ## Pairings with a bare quorum
 
@@ -65,16 +69,16 @@ So a bare quorum makes fewer pairings a second than a calm one, but **more for e
 
 ## Together
 
-a58ccfec, and then a2ceeff6, ran calmly on the same 100 hosts (Zen 5), once each for 24 s. The new build has the first five changes, and all others since, such as those to the disk. These are cores, by `perf` on nine hosts.
+a58ccfec, and then a2ceeff6, ran calmly on the same 100 hosts (Zen 5), once each for 24 s. The new build has the first five changes, our records among them, and all others since, such as those to the disk. These are cores, by `perf` on nine hosts.
 
 | | batch lanes | their copies | workers | log | control lane | core | executor, chunker and cutter | clearing pages | **mean of all 100** |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | a2ceeff6 | 0.205 | 0.016 | 0.372 | 0.119 | 0.112 | 0.127 | 0.227 | 0.021 | **1.27** |
 | a58ccfec | 0.167 | 0.004 | 0.359 | 0.105 | 0.103 | 0.125 | 0.293 | 0.053 | **1.28** |
 
-**That pair shows no gain in all.** The five threads that these changes touch took 0.076 cores less on the nine, and next to nothing less in the mean of all hosts. The executor, whose code is the same, took a fifth more.
-The new build ran earlier, and clearing pages cost it over twice as much, so we suspect memory that its hosts touched for the first time. Its threads also waited a fifth longer for a core.
-A Zen 5 copies four times faster than the Zen 4 did, so it had less to gain. We estimate 0.9 times on Zen 4, and 0.95 on Zen 5.
+**That pair shows no gain in all.** The five threads that these changes touch took 0.076 cores less on the nine, and 0.03 less in the mean of all hosts. The executor, whose code is the same, took an eighth more.
+The new build ran first on fresh machines, and clearing pages cost it over twice as much. Other tenants also took 0.32 cores from it, against 0.22.
+For what we kept, we estimate 0.97 times in a long calm run. We have no run of that alone.
 
 ## What stands in the way
 
@@ -88,6 +92,6 @@ Nothing that is left is worth a twentieth of a core by itself. Gains are estimat
 | Two SHA-256 at a time with the processor's own instructions | 0.04, only without AVX-512 | It needs `unsafe`, of which the product has none. |
 | Only the control lane dials a peer that has long been dead | 0.015 with a third down | Its return would take two round trips longer. |
 | One pairing for commit votes and results | 0.01 | The two sets of signers differ, and neither should wait for the other. |
-| Open records straight into their frame | 0.004 | That is all that the last copy costs. |
+| That setting of the C library | up to 0.04 on Zen 3 and 4 | It needs a run on such hosts. |
 
 The simulator's costs stay as they were, since the limits of its tests rest on them.
