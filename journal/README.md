@@ -36,6 +36,7 @@ Read these twelve first. Each is listed again under its subject.
 - [The ceiling on hosts: half of each was the tunnel's](ceiling-on-hosts.md)
 - [A third down, on real hosts: a survivor that is behind stops everyone](a-third-down-on-hosts.md)
 - [The last campaigns: what many seeds found, and version 5 on hosts](the-last-campaigns.md)
+- [Needed members, on 100 hosts](needed-members-on-hosts.md)
 
 ## Runs on one machine
 
@@ -95,6 +96,7 @@ Read these twelve first. Each is listed again under its subject.
 - [A starved member's intake](a-starved-members-intake.md)
 - [Trying to break the lagging member, and the fewer passes](breaking-the-lagging-member.md)
 - [A height without execution](a-height-without-execution.md)
+- [A lag without a wall](a-lag-without-a-wall.md)
 
 ## Ordering and leaders
 
@@ -130,6 +132,7 @@ Read these twelve first. Each is listed again under its subject.
 - [Winning back CPU: larger checks, fewer wake-ups, and doubles](winning-back-cpu.md)
 - [What is left of a validator's CPU, and of a vote's wait](cpu-and-the-vote-path.md)
 - [Review of the doubles, the checksums and the changed fault tests](review-of-flow-and-handovers.md)
+- [Fewer copies, and fewer wake-ups](fewer-copies-and-wake-ups.md)
 
 ## Links
 
@@ -155,6 +158,7 @@ Read these twelve first. Each is listed again under its subject.
 - [Rolling checkpoints](rolling-checkpoints.md)
 - [Loading and joining with 100 million accounts](loading-and-joining.md)
 - [A review of compact rows, rolling checkpoints and joining](review-of-state.md)
+- [Voting before loading](voting-before-loading.md)
 
 ## History and the archive
 
@@ -182,6 +186,7 @@ Read these twelve first. Each is listed again under its subject.
 - [A review of signposts, audits in parts, refills and turns](review-of-old-history.md)
 - [Review of coded history](review-of-coded-history.md)
 - [A review of the index of movements, the last storage fixes, and the pace](review-of-the-index-and-the-pace.md)
+- [Syncs come first](syncs-come-first.md)
 
 ## Lost disks, signers and clocks
 
@@ -196,6 +201,7 @@ Read these twelve first. Each is listed again under its subject.
 - [A voter goes by its own clock](own-clock.md)
 - [Trying to break the fixes for time, lone members, recoveries and old versions](breaking-the-roots.md)
 - [Cut-offs and holds in real time](real-time-limits.md)
+- [What the signers remember of a loss](what-the-signers-remember.md)
 
 ## Epochs and upgrades
 
@@ -249,11 +255,6 @@ Read these twelve first. Each is listed again under its subject.
 - [A horizon applies once](a-horizon-applies-once.md)
 - [One answer in Python and Java](one-answer-in-python-and-java.md)
 - [One place says "final"](one-place-says-final.md)
-- [A lag without a wall](a-lag-without-a-wall.md)
-- [Fewer copies, and fewer wake-ups](fewer-copies-and-wake-ups.md)
-- [Needed members, on 100 hosts](needed-members-on-hosts.md)
-- [Syncs come first](syncs-come-first.md)
-- [Voting before loading](voting-before-loading.md)
 
 ## The connector, the corridor and the gateway
 
@@ -300,7 +301,6 @@ Read these twelve first. Each is listed again under its subject.
 - [Trying to break the last changes before the release](breaking-the-release.md)
 - [The last independent check before release 0.1](the-last-independent-check.md)
 - [What the fixes after a2ceeff6 cost, and what their tests taught](cost-of-the-fixes-after-a2ceeff6.md)
-- [What the signers remember of a loss](what-the-signers-remember.md)
 
 ## Bugs
 
