@@ -86,6 +86,11 @@ With the rule as shipped:
 
 In the last two the hosts could not carry the load even before the first restart. Among 100 they used 2.15 of their 2.2 cores, and the p99 was 5 s by then. Only 10 to 14 members were not ready at any time.
 
+## On 100 hosts
+
+One run of a58ccfec, which votes first but lacks the change to L12: 150,000 a second for 90 s, with waves of ten every 8 s. All 13,307,300 transfers of 99 banks were acked. The longest wait was 3.2 s, and no client had a gap of over 1.1 s.
+The hundredth host's check ran out of time, so its bank is not counted. These were the quicker kind of host (Zen 5), on which an [earlier build](maintenance-on-hosts.md#the-first-runs-57083689) also met the limits. So this run does not show the gain. The validators' logs were not kept.
+
 ## Left open
 
 - A stop archives what the archive lacks (A1), and the member is down meanwhile. That took about 1 s for a lone validator at 100,000 a second. It grows with the archiver's backlog and with the unsealed log.
