@@ -20,6 +20,7 @@ pub(crate) struct OwnBatches {
     unordered_count: u32,
     /// The committed ones that links may still hold, by when they become stale.
     stale_at: BTreeMap<(Uptime, BatchDigest), BatchHeader>,
+    may_push_again_at: BTreeMap<ValidatorIndex, Uptime>,
     pub aim: Aim,
 }
 
@@ -132,6 +133,20 @@ impl OwnBatches {
         for header in &bundle.batches {
             if let Some(own) = self.batches.get_mut(&header.digest()) {
                 own.offered_to.extend(peers.iter().copied());
+            }
+        }
+    }
+
+    /// Pushes the oldest unordered batches again, which a peer's broken link may have lost (D10). A peer
+    /// that connects again and again gets that once in a step.
+    pub fn push_again(&mut self, step: &mut Step, peer: ValidatorIndex) {
+        let waiting = self.waiting.iter().map(|(_, digest)| &self.batches[digest]);
+        let unordered = waiting.filter(|own| !own.is_proposed).take(step.limits.bundle_batches);
+        let may_at = self.may_push_again_at.entry(peer).or_default();
+        if *may_at <= step.now {
+            for own in unordered {
+                *may_at = step.now + step.limits.step();
+                step.send(peer, Message::Push(own.batch.clone()));
             }
         }
     }

@@ -131,10 +131,16 @@ fn a_push_that_a_broken_link_has_lost_is_sent_again_when_the_link_returns() {
     cluster.heal();
     cluster.connect_all();
     cluster.wait(ms(100));
-    let has_come = !cluster.nodes[1].stored.is_empty();
-    tidewater_testkit::expect_failure("load-6", "waits for a bundle", || {
-        assert!(has_come, "it waits for a bundle");
-    });
+    assert!(!cluster.nodes[1].stored.is_empty(), "it waits for a bundle");
+}
+
+#[test]
+fn d10_a_peer_that_keeps_connecting_gets_no_stream_of_copies() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|_| true);
+    cluster.submit_one(0);
+    (0..20).for_each(|_| cluster.connect_all());
+    assert_eq!(cluster.sent_of("push").filter(|it| it.to == 1).count(), 2);
 }
 
 #[test]
