@@ -6,6 +6,8 @@
 
 **Cause.** The commits that it has missed count as its executor's loss (D22). And its old blocks get no shares, so it takes the network to be short of signers (D14).
 
-**Open.** Leave the backlog out of the loss. 41eede28 had two lines for the budget, which went with the relays.
+**Fix.** The loss is gone: the lag of a member that others have outrun is no wait, however long it is ([the design](../the-past-on-spare-time.md)). Such a member also no longer takes the network to be short of signers, so its backlogs keep their budget.
 
-**Test.** `d2_the_backlog_of_a_member_that_was_away_is_no_wait`, marked. The budget has no test of its own.
+**Tests.** `d2_the_backlog_of_a_member_that_was_away_is_no_wait`, and `d14_a_member_that_lags_serves_backlogs_within_its_budget`. We did not run the relays' case on hosts again.
+
+**Cost.** A member that lags serves a returner no faster than any other does.

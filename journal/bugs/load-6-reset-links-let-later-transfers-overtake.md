@@ -11,6 +11,10 @@
 
 **Cause,** by reading. A bare quorum needs every push to arrive. A batch whose pushes do is ordered at once. One that has lost a push waits for a bundle (D9), which needs the eight oldest batches at every signer, over the same links.
 
-**No fix.** Nothing promises an order among transfers that wait together, and such a network is not stable (P6). No transfer was dropped without an answer (P5). A fix would be work on speed: to resend a lost push when its link returns.
+Nothing promises an order among transfers that wait together, and such a network is not stable (P6). No transfer was dropped without an answer (P5).
 
-**Open.** It is among the known issues, and `a_push_that_a_broken_link_has_lost_is_sent_again_when_the_link_returns` is marked.
+**Fix.** When a link returns, an author pushes its oldest unordered batches again, as many as a bundle holds (D10). A batch then needs one crossing of each link, where a bundle needs four. A peer gets that once in a step at most, and a known liar never.
+
+**Tests.** `a_push_that_a_broken_link_has_lost_is_sent_again_when_the_link_returns`, and `d10_a_peer_that_keeps_connecting_gets_no_stream_of_copies`. **We did not repeat the runs behind the relays,** which were made by hand, so we do not know how many of the 300 are paid now.
+
+**Cost.** Up to eight batches from each author for each new connection, also if the first copies had arrived.

@@ -12,3 +12,5 @@ The label had become stickier, which may be why the seed passed before.
 
 **What stays.** Under a heavy load, a member that puts execution off turns all clients away, since it could give them no receipt in time. On real processes, a bank that could reach only that member [got nothing through](../breaking-the-lagging-member.md).
 SDKs that can reach another validator lose only a trip.
+It stays open, and `a_bank_that_reaches_only_a_member_that_lags_is_served` is marked. Since [a lag has no bound](../the-past-on-spare-time.md), that can last as long as the heavy load does. To serve such a bank, the member would have to pass on receipts that it has not computed.
+The other half is mended by the same design: if liars sign no results while too many lag, authors take no more load after two horizons, and the laggards catch up.

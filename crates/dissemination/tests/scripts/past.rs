@@ -149,3 +149,28 @@ fn d2_late_pushes_are_no_wait_if_they_are_old_and_committed() {
         assert_eq!(cluster.status(0).wait < ms(100), is_committed);
     }
 }
+
+#[test]
+fn d14_a_member_that_lags_serves_backlogs_within_its_budget() {
+    for is_outrun in [false, true] {
+        let mut cluster = four();
+        let headers = vec![*cluster.batch(1, 1).header(); 64];
+        cluster.wait(ms(5_000));
+        cluster.lag(0, ms(5_000), is_outrun);
+        cluster.input(0, |machine, now, _| machine.set_short_of_signers(now.uptime, true));
+        (0..32).for_each(|_| cluster.deliver(1, 0, Message::Fetch(headers.clone())));
+        assert_eq!(cluster.sent_of("served").count() < 32, is_outrun);
+    }
+}
+
+/// It could give no receipt before it has executed its past.
+#[test]
+fn a_bank_that_reaches_only_a_member_that_lags_is_served() {
+    let mut cluster = needed_laggard();
+    cluster.set_slow(0, &[0]);
+    cluster.run(ms(200));
+    let is_refused = cluster.turns_clients_away(0);
+    tidewater_testkit::expect_failure("stepping-1", "turns its bank away", || {
+        assert!(!is_refused, "it turns its bank away");
+    });
+}
