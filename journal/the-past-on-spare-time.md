@@ -1,5 +1,7 @@
 # A needed member does its past on spare time
 
+**Among 31 this ends the collapses. Among 100 one case [still collapses](#what-is-left).**
+
 ## The problem
 
 With a third down, every quorum needs the slowest survivor. On 100 hosts, one that had fallen behind took in 53 MB/s of old pushes and fetched 39 MB/s more, while the others waited with two idle cores.
@@ -69,6 +71,13 @@ Both carried all of it, and kept every promise. The ranges overlap, since one ol
 
 ## What is left
 
+- **Among 100, swamped still collapses, and P6 breaks.** In the one run, all of this carried 19,000 a second at a p99 of 31 s, with 14.6 s without a receipt. The rules before had 26,000 at 18 s in that seed, with other victims.
+
+      tidewater-lab sim --validators 100 --seeds 917 --weight 64 --situation needed-swamped
+
+  After the crash the swamped member spent five times as much on its repair lane as on pushes, and executed nothing. The run fetched 9.3 times what was missing. We did not trace it, and have two guesses:
+  - The stall lowers the rate below a *heavy load*. That ends the pacing, and fetching at full speed then keeps the stall going. If so, a past that is put off should stay so until the wait has fallen, whatever the load.
+  - Its fetches time out in its own queue, and are asked again and hedged (D13). If so, a member without spare time should not ask again.
 - **The crash still stops receipts for 1.6 to 3.7 s** in these cases, and that is the p99. A swamped survivor learns that it is needed over a second late, and in one trace then had 100 MB to check.
 - A needed member whose wait stays over 31 ms never catches up under that load. It serves no clients meanwhile ([stepping-1](bugs/stepping-1-a-slow-member-turns-clients-away.md)).
 - A slow member that nobody needs now lags until it joins from a checkpoint (E14), where it used to stay 20 s behind.
