@@ -46,3 +46,10 @@ We built three variants: send trials as soon as a returner is seen; also allow f
 **On the release it is far worse.** With the code of 2ddc45d4, seed 43000000 among 100 gave a p99 of 21.7 s after the return, and all were ready after 49 s. Every transfer was acked, and receipts never paused for over 1.1 s.
 The busiest validator sent 6.2 times the mean. We have not traced it, and do not know which commit since 7c47763a did it. The mark is as it was, so that part fails.
 Among 31, five fresh seeds held. At 57083689, seeds 1 and 2 gave 2.93 and 2.50 s, which their mark does not cover.
+
+**Two causes are mended.** A test from outside found both, with a patched simulator, in which they took that seed from 21.7 s to 7.9.
+
+- A returner declined parcels while pushes came late, which the senders' full uplinks cause. Late pushes no longer count for that (D18). Test: `d18_late_pushes_are_no_reason_to_decline_a_parcel`.
+- One bad ping made a member slow in its own eyes, and it then stayed so for as long as it was 20 ms over the median. That allowance is now earned, ten pings for each slow one, and lapses after 120 at most (L12). Test: `l12_one_bad_moment_does_not_make_a_member_slow_for_good`.
+
+We have not run that seed among 100 again, so the mark stays.
