@@ -13,6 +13,7 @@ The simulator's `needed-moving` shows it: each second, a tenth of the hosts begi
 
 - **A flag (D24).** The core keeps a timer of 4 ms running, and adds up how long it is overdue. Over 40% of the time is strain. A member says so in its grants. While members are needed, those flags say who is slow, in place of L12.
 - **A longer halving wait (D2).** It is a horizon while members are needed and any is slow.
+- **A rate that falls only as far as work waits here (D2),** while members are needed. A healthy member's low rate is then another's doing.
 - **The long timeout counts from the last commit (L4),** for as long again at most.
 
 | signal | why, or why not |
@@ -34,32 +35,36 @@ Simulated, 31 validators, 150,000 a second offered, with [the past on spare time
 | moving | seed 41 | 42 | 43 |
 |---|--:|--:|--:|
 | none of these changes | 90 / 33 | 66 / 25 | 73 / 37 |
-| **kept** | 132 / 8.9 | 140 / 14.3 | 143 / 9.1 |
-| that, and a rate that falls only while work waits | 139 / 15.5 | 147 / 12.2 | 132 / 8.5 |
+| flags, the halving wait and L4 | 132 / 8.9 | 140 / 14.3 | 143 / 9.1 |
+| **kept:** those, and the rate that falls only while work waits | 139 / 15.5 | 147 / 12.2 | 132 / 8.5 |
 | the third row without flags | 110 / 23 | 117 / 18 | 114 / 23 |
 | the third row without the longer halving wait | 130 / 15 | 123 / 15 | 117 / 15 |
 | the third row without the change to L4 | 131 / 15 | 115 / 19 | 117 / 12 |
 | the third row, and a strained member stops executing at once (a58ccfec) | 149 / 13.9 | 153 / 10.3 | 146 / 5.1 |
 
-Over seven seeds, what we kept carries 131 to 153, and 141 in the mean, at a p99 of 7 to 14 s. We did not run each change alone, only all but one.
+Over seven seeds, what we kept carries 132 to 156, and 143 in the mean, at a p99 of 6 to 16 s. We did not run each change alone, only all but one.
+The rule for the rate gains nothing here (141 without it). Where the same three of 13 stay starved, it took the mean settled p99 of ten seeds from 1.41 s to 1.35, which is weak evidence.
+These runs had that rule at all times. We limited it to needed members last, since we suspect it of the cost under overload below. `d22_survivors_that_are_over_twenty_seconds_behind_do_not_throttle_the_load` had also missed its 3 s by 14 ms, and holds with that limit.
 
 | | none | with them |
 |---|--:|--:|
 | mild, seeds 41 and 42; the third row's rules | 146 / 4.6; 142 / 4.4 | 149 / 2.0; 154 / 2.0 |
 | lagged, seed 41; a58ccfec | 133 / 11.2 | 141 / 2.7 |
 | lagged, seed 31; a draft | 139 / 2.5 | **134 / 4.2** |
-CONTROLS
+| calm, seed 41 | not run | 150 / 0.65 |
+| overload, seeds 31 and 41: accepted p99 | 302 / 2.60; 292 / 2.54 | 302 / **2.76**; 290 / **2.81** |
+| withholders, seed 31; a draft | 149 / 3.2 | 148 / 3.0 |
 
 **On 100 hosts,** with a third down and three slowed, a58ccfec carried all at a p50 of 1.04 s and a p99 of 1.96 s. Two members that we looked at counted 3 to 6 as slow in all seconds but one, which had 11 and 12. So the timer tells real starvation from the usual waits for a core. That run has other changes too.
-REAL
+
+**Four real processes** on one shared machine, 120 ms apart and with one killed, carried all of 6,000 a second. In turn, a survivor was stopped for 12 ms in every 17, for 2 s. A peer's metrics showed it as slow after 168 to 230 ms, which includes 60 ms on the wire, and no more about 0.5 s after the end. a2ceeff6 never showed it in those six spells, and carried that light load too.
 
 ## Built and removed
 
-Both are in a58ccfec.
+It is in a58ccfec.
 
 - **A strained member stops executing at once,** for up to 3 s, even if its own clients wait. In moving, five seeds carried 150 in place of 144, at 8.3 s in place of 10.5. But where the same three of 13 stay starved, the settled p99 of five seeds was 1.46 s in place of 1.33, and that is our target.
   We tried it only in a strain's first 3 s, only for members that L12 had not named, only over 67%, and only behind a long queue. None had the gain without the cost.
-- **A rate that falls only as far as work waits here.** It seemed right, since a healthy member's low rate is another's doing. Over seven seeds it gave 143 / 10.4 against 141 / 10.0.
 
 ## What failed, and wrong guesses
 
@@ -73,5 +78,5 @@ Both are in a58ccfec.
 
 ## What stands in the way
 
-**Moving is still far from 1.5 s, and misses 6% of the load in the mean.** A host that has lost 80% cannot even receive and store the bytes, so a batch takes 1.6 s to be ordered and 1 s to be committed. The crash then leaves a backlog at the clients, which a network with so little to spare does not clear within the run.
+**Moving is still far from 1.5 s, and misses 5% of the load in the mean.** A host that has lost 80% cannot even receive and store the bytes, so a batch takes 1.6 s to be ordered and 1 s to be committed. The crash then leaves a backlog at the clients, which a network with so little to spare does not clear within the run.
 A starved leader is still deposed for an overdue bundle, and its successor then stays for 32 s wherever it is placed.

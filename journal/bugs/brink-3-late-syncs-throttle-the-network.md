@@ -10,4 +10,4 @@
 
 **Test.** `d2_the_latency_of_a_disk_is_soon_no_wait`.
 
-**Cost.** A disk that stays saturated is in time forgiven up to a step (370 ms) of its queue. In one seed of `needed-lagged` the p99 was 4.2 s with this and 5.1 s without, which is noise.
+**Cost.** A disk that stays saturated is in time forgiven up to a step (370 ms) of its queue. In one seed of `needed-lagged` the p99 was 4.2 s with this and 5.1 s without, which is noise. A smaller run missed a limit of 3 s with it, and held without.
