@@ -81,6 +81,7 @@ With the rule as shipped:
 | validators; CPU that each host loses; waves | thousands a second | p99, s | longest wait, s | longest stall, s |
 |---|---|---|---|---|
 | 31; 45%; down for 7 s, every 6 s | 150, 150, 149 | 3.2, 3.0, 3.0 | 4.7, 4.6, 4.6 | 0.6 |
+| 100; 30%; down for 3 s, every 4 s | 149 | 1.7 | 3.5 | 0.2 |
 | 31; 52%; down for 7 s, every 5 s | **130, 125** | **56, 54** | **some expire** | 1.7 |
 | 100; 45%; down for 3 s, every 4 s | **137** | **9.5** | **28** | 0.4 |
 
