@@ -50,11 +50,31 @@ one queue of 300 MB/s for all direct reads, writes and syncs of the process.
 | 4 | **History moves 1 MiB at a time.** With 3, on the thin disk, the p99 of the log's and the votes' syncs in ms | 58, 88 | 41, 49 |
 | 5 | **The archiver compares XXH3 sums,** which the chunker takes along with the hashes. Archive and chunker, ns | 659 | 610 |
 | 6 | **A link is read once,** and not again before its local name goes. With 5 and without local room: bytes read, and the archive's ns | 1,114, 293 | 607, 132 |
-| 7 | **From 1 GiB of backlog on, chunks are moved and not copied.** Passes that a weak disk must carry | 5.7 to 6.7 | 3.4 |
+| 7 | **From 1 GiB of backlog on, chunks are moved and not copied.** Passes that a weak disk must carry, by count | 5.7 to 6.7 | 3.4 |
 | 8 | **Signposts are sorted and merged by digits.** A cut's sort and each of the three merges, alone, in ns a transfer | 63, 85 | 45, 38 |
-| 9 | Reviews, the scrub and trimming rest while syncs are slow. | not measured: our runs were too short | |
+| 9 | Reviews, the scrub and trimming rest while syncs are slow. | no gain seen for the scrub; the others were not measured | |
 
-The runs on ext4 used a loop device, at 35,000 to 60,000 a second. The sum has not been measured on a quiet machine.
+The runs on ext4 used a loop device, at 35,000 to 60,000 a second.
+
+## The sum
+
+561f8746 and the same with all of these but 2, and with the lists that end closed segments, in turn on a quiet EPYC. One validator at 150,000 a second: 25 s on the real disk, and 72 s on the thin one. Every answer was checked.
+
+| | before | after |
+|---|---|---|
+| real disk: log, votes, chunks, cuts, keeper, archive and signposts, ns | 1,680 / 1,707 / 1,725 | 1,425 / 1,433 / 1,415 |
+| of that, archive and chunker | 834 / 864 / 887 | 649 / 650 / 634 |
+| of that, the log | 508 / 492 / 499 | 436 / 454 / 450 |
+| bytes read and written | 2,689 / 2,680 / 2,683 | 2,800 / 2,673 / 2,668 |
+| clients' p99, ms | 164 / 175 / 196 | 173 / 176 / 166 |
+| thin disk: clients' p99, s | 14.0 / 14.0 / 15.3 | 5.4 / 7.6 / 5.3 |
+| the log's syncs from second 55 on, p50, ms | 39 / 43 / 64 | 57 / 58 / 63 |
+| their p99 | 680 / 572 / 522 | 329 / 305 / 309 |
+| the votes' p99 | 237 / 240 / 240 | 116 / 118 / 129 |
+
+**So a healthy disk moves as many bytes as before, and a disk of 300 MB/s still does not keep up once the backlog is full.** From second 55 on, the archiver read about 125 MB/s, the scrub took 30 to 38, and the chunker got only 40 of the 80 that it needs.
+The archiver's pace has no pause at its limit, so its six threads then take six shares of the queue against the chunker's one. Three chunks that began as copies also stay copies. The rest of change 9 hardly slowed the scrub, which already pauses for longer.
+Next we would try one archiving thread at a time under strain, and no scrub while any backlog is near its limit. The runs ended before they could show whether the moves settle by themselves.
 
 ## Why these are safe
 
