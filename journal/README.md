@@ -97,6 +97,8 @@ Read these twelve first. Each is listed again under its subject.
 - [Trying to break the lagging member, and the fewer passes](breaking-the-lagging-member.md)
 - [A height without execution](a-height-without-execution.md)
 - [A lag without a wall](a-lag-without-a-wall.md)
+- [A strained member steps back, and its queue closes no window](a-strained-member.md)
+- [A needed member does its past on spare time](the-past-on-spare-time.md)
 
 ## Ordering and leaders
 
