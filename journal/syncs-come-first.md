@@ -72,6 +72,8 @@ The runs on ext4 used a loop device, at 35,000 to 60,000 a second.
 | their p99 | 680 / 572 / 522 | 329 / 305 / 309 |
 | the votes' p99 | 237 / 240 / 240 | 116 / 118 / 129 |
 
+On 100 calm Zen 5 hosts, one run each showed no gain in CPU: the archive fell from 0.043 to 0.026 cores, but the chunker rose from 0.061 to 0.077, and the cutter from 0.031 to 0.045. The new build ran first, on fresh machines, which costs page faults. We did not separate that.
+
 **So a healthy disk moves as many bytes as before, and a disk of 300 MB/s still does not keep up once the backlog is full.** From second 55 on, the archiver read about 125 MB/s, the scrub took 30 to 38, and the chunker got only 40 of the 80 that it needs.
 The archiver's pace has no pause at its limit, so its six threads then take six shares of the queue against the chunker's one. Three chunks that began as copies also stay copies. The rest of change 9 hardly slowed the scrub, which already pauses for longer.
 Next we would try one archiving thread at a time under strain, and no scrub while any backlog is near its limit. The runs ended before they could show whether the moves settle by themselves.
