@@ -80,6 +80,9 @@ pub struct Payment {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>, required = false)]
     pub plain_transfers: Vec<TransferId>,
+    /// As [`Final::other_effects`].
+    #[serde(skip)]
+    pub other_effects: Option<Vec<TransferId>>,
 }
 
 /// Only what has used up a key is final.
@@ -96,6 +99,7 @@ impl Payment {
             has_paid: false,
             first: None,
             plain_transfers: Vec::new(),
+            other_effects: Some(Vec::new()),
         }
     }
 
@@ -172,12 +176,17 @@ impl Payment {
                 Self { has_paid: answer.has_paid(), ..Self::conflict(answer.id(), reason) }
             }
         };
-        Self { plain_transfers: answer.plain_transfers().into(), ..told }
+        told.with_others_of(answer)
     }
 
     /// What a look-up of the key is told.
     pub(crate) fn found(answer: &Final) -> Self {
-        Self { plain_transfers: answer.plain_transfers().into(), ..Self::meant_by(answer) }
+        Self::meant_by(answer).with_others_of(answer)
+    }
+
+    fn with_others_of(self, answer: &Final) -> Self {
+        let other_effects = answer.other_effects().map(Into::into);
+        Self { plain_transfers: answer.plain_transfers().into(), other_effects, ..self }
     }
 
     fn meant_by(answer: &Final) -> Self {
@@ -224,6 +233,7 @@ impl Payment {
             has_paid: status == Status::Applied,
             first: None,
             plain_transfers: Vec::new(),
+            other_effects: Some(Vec::new()),
         }
     }
 }

@@ -14,6 +14,7 @@ use super::run::{Run, may_have_paid};
 const WIDEST: usize = 35;
 /// How many rows are looked up together, which bounds the memory.
 const ROWS_AT_ONCE: usize = 1_024;
+const MAY_BE_PAID: &str = "may have been paid";
 
 /// Fails if one of these rows has been paid under the same number, with more or fewer leading zeros,
 /// or is about to be.
@@ -43,23 +44,35 @@ pub async fn check(run: &Run<'_>, unpaid: &[&Row]) -> anyhow::Result<()> {
         }
         let payments = run.payer.review(others.iter().map(|it| &it.2)).await?;
         let used = others.iter().zip(&payments).filter(|it| !it.1.status.is_open());
-        let (used, ids): (Vec<_>, Vec<_>) = used.filter_map(|it| Some((it, it.1.id?))).unzip();
-        for (((row, text, _), payment), found) in
-            used.into_iter().zip(run.client.lookup_all(&ids).await?)
+        let mut fault = |row: &Row, verb: &str, text: &str| {
+            let fault = format!(
+                "{} {verb} as {text}. A spreadsheet may have changed the zeros, so go \
+                back to the file as it was made",
+                row.reference
+            );
+            faults.entry(row.line).or_insert(fault);
+        };
+        let (mut uses, mut ids) = (Vec::new(), Vec::new());
+        for ((row, text, _), payment) in used {
+            if payment.other_effects.is_none() {
+                fault(row, MAY_BE_PAID, text);
+            }
+            for id in payment.id.iter().chain(payment.other_effects.iter().flatten()) {
+                uses.push((row, text, payment.has_paid && payment.id == Some(*id)));
+                ids.push(*id);
+            }
+        }
+        for ((row, text, has_paid), found) in
+            uses.into_iter().zip(run.client.lookup_all(&ids).await?)
         {
-            let verb = match payment.has_paid {
+            let verb = match has_paid {
                 true => "has been paid",
-                false if may_have_paid(&found) => "may have been paid",
+                false if may_have_paid(&found) => MAY_BE_PAID,
                 false => continue,
             };
             // The spreadsheet may have changed the memo too, so only the payee and the amount count.
             if !matches!(found, Resolution::Settled(it, _) if !legs(&it).contains(&row.leg)) {
-                let fault = format!(
-                    "{} {verb} as {text}. A spreadsheet may have changed the zeros, so go \
-                    back to the file as it was made",
-                    row.reference
-                );
-                faults.insert(row.line, fault);
+                fault(row, verb, text);
             }
         }
     }

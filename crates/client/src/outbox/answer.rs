@@ -30,6 +30,7 @@ pub struct Final {
     is_kept: bool,
     has_paid: bool,
     plain: Vec<TransferId>,
+    others: Option<Vec<TransferId>>,
 }
 
 impl Final {
@@ -48,7 +49,7 @@ impl Final {
         self.used.id()
     }
 
-    /// Whether it is a "no", after which the caller may pay anew under another key. The folder has it.
+    /// Whether it is a "no" or unclear, after which the caller may pay anew under another key. The folder has it.
     pub fn is_kept(&self) -> bool {
         self.is_kept
     }
@@ -62,6 +63,12 @@ impl Final {
     /// The ledger cannot tell whether those are fees.
     pub fn plain_transfers(&self) -> &[TransferId] {
         &self.plain
+    }
+
+    /// The caller's other transfers that have taken effect under the key, whatever the answer is.
+    /// There is no list if the key has too many to know them all.
+    pub fn other_effects(&self) -> Option<&[TransferId]> {
+        self.others.as_deref()
     }
 
     /// The transfer and its receipt, if it is applied or rejected. Any other meaning is an error.
@@ -127,7 +134,7 @@ impl Unkept {
 
     /// Syncs what must outlast a loss (O3) or the next reading of a short copy (O7).
     pub async fn keep(mut self, question: &Question<'_>) -> Result<OutboxAnswer, OutboxError> {
-        let Choice { index, meaning, is_no, has_paid, plain } = self.choice;
+        let Choice { index, meaning, is_no, has_paid, plain, others } = self.choice;
         let id = self.candidates[index].used.id();
         for Candidate { used, wallet, .. } in self.candidates.iter().filter(|it| it.used.id() == id)
         {
@@ -139,9 +146,14 @@ impl Unkept {
         }
         let used = self.candidates.swap_remove(index).used;
         Ok(match meaning {
-            Some(meaning) => {
-                OutboxAnswer::Final(Final { used, meaning, is_kept: is_no, has_paid, plain })
-            }
+            Some(meaning) => OutboxAnswer::Final(Final {
+                used,
+                meaning,
+                is_kept: is_no,
+                has_paid,
+                plain,
+                others,
+            }),
             None => OutboxAnswer::Doubt(used),
         })
     }

@@ -95,6 +95,8 @@ pub(super) struct Choice {
     pub has_paid: bool,
     /// The plain transfers that the answer names.
     pub plain: Vec<TransferId>,
+    /// What has taken effect beside the use that answers, unless a copy may lack some.
+    pub others: Option<Vec<TransferId>>,
 }
 
 /// The `uses` are in the order of sdk/once.md. Without any, the key is free. With `exact_lives`, a
@@ -147,26 +149,38 @@ pub(super) fn choose(question: &Question, uses: &[Use], exact_lives: bool) -> Op
         () => effect.or(Some(Meaning::Rejected)),
     };
 
-    let mut plain = Vec::new();
-    if says_unpaid(meaning) && uses.len() > 1 && rank(chosen) > 2 {
-        let all = uses.iter().filter(|it| it.took_effect(question)).filter_map(|it| it.settled);
-        let all = Vec::from_iter(all.map(|it| it.0).unique_by(|it| it.id()));
-        if may_lack_some(uses) || (effect.is_none() && pays_a_payee(&all, uses, question)) {
-            meaning = Some(Meaning::Unclear);
-        }
-        if effect.is_none() || meaning == Some(Meaning::Unclear) {
-            plain = all.iter().map(|it| it.id()).collect();
-        }
-    }
-
     // O3. A note loses nothing by a payment, which must stay repeatable after a loss.
     let is_spared = effect.is_some() && question.order.is_some_and(|it| it.action == Action::Note);
     let is_no = !is_spared && says_unpaid(meaning);
-    Some(Choice { index, meaning, is_no, has_paid: effect == Some(Meaning::Applied), plain })
+
+    let (mut plain, mut others) = (Vec::new(), Some(Vec::new()));
+    if uses.len() > 1 {
+        let all = uses.iter().filter(|it| it.took_effect(question)).filter_map(|it| it.settled);
+        let all = Vec::from_iter(all.map(|it| it.0).unique_by(|it| it.id()));
+        let (ids, own) = (all.iter().map(|it| it.id()), chosen.settled.map(|it| it.0.id()));
+        others =
+            (!may_lack_some(uses)).then(|| ids.clone().filter(|&it| Some(it) != own).collect());
+        if says_unpaid(meaning) && rank(chosen) > 2 {
+            if others.is_none() || (effect.is_none() && pays_a_payee(&all, uses, question)) {
+                meaning = Some(Meaning::Unclear);
+            }
+            if effect.is_none() || meaning == Some(Meaning::Unclear) {
+                plain = ids.collect();
+            }
+        }
+    }
+    Some(Choice {
+        index,
+        meaning,
+        is_no,
+        has_paid: effect == Some(Meaning::Applied),
+        plain,
+        others,
+    })
 }
 
 fn says_unpaid(meaning: Option<Meaning>) -> bool {
-    !matches!(meaning, None | Some(Meaning::Applied | Meaning::Held | Meaning::Unclear))
+    !matches!(meaning, None | Some(Meaning::Applied | Meaning::Held))
 }
 
 /// Whether a copy has as many paid entries for the key as it keeps.

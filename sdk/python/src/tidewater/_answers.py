@@ -88,7 +88,7 @@ def final_answer(
     asked = [it.transfer.order for it in rejected] + ([order] if order else [])
     is_plain = use.id in plain
     if _may_lack_some(uses) or (not is_plain and _payees(plain.values()) & _payees(asked)):
-        return Answer(Kind.UNCLEAR, use, is_repeat=False, is_kept=False, plain=tuple(plain))
+        return answer._replace(kind=Kind.UNCLEAR, is_repeat=False, plain=tuple(plain))
     return answer if is_plain else answer._replace(plain=tuple(plain))
 
 

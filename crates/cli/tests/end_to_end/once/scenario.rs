@@ -56,6 +56,7 @@ pub struct Step {
     pub threshold: u8,
     pub how: String,
     pub expect: Option<Expected>,
+    pub expect_of_gateway: Option<String>,
     pub reason: Option<String>,
     #[serde(rename = "as")]
     pub name: Option<String>,

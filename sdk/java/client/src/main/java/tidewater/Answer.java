@@ -134,7 +134,7 @@ public final class Answer {
     var asked = Stream.concat(own.stream().filter(it -> !isApplied(it)).map(Answer::orderOf), question.order.stream());
     List<Address> payees = asked.flatMap(Answer::payeesOf).toList();
     if (mayLackSome(all) || !isPlain && plain.stream().map(Answer::orderOf).flatMap(Answer::payeesOf).anyMatch(payees::contains)) {
-      return new Answer(Kind.UNCLEAR, answer.use, false, false, ids);
+      return new Answer(Kind.UNCLEAR, answer.use, false, answer.isKept, ids);
     }
     return isPlain ? answer : new Answer(answer.kind, answer.use, answer.isRepeat, answer.isKept, ids);
   }

@@ -122,10 +122,14 @@ public abstract class Scenario {
     }
   }
 
+  protected JsonNode expected(JsonNode step) {
+    return step.get("expect");
+  }
+
   private Answer take(JsonNode step) throws Exception {
     Answer answer = answerTo(step, folder.resolve(step.path("outbox").asText("main")));
     String said = step + " got " + answer;
-    assertTrue(!step.has("expect") || texts(step.get("expect")).contains(answer.word), said);
+    assertTrue(!step.has("expect") || texts(expected(step)).contains(answer.word), said);
     assertTrue(!step.has("reason") || step.get("reason").asText().equals(answer.reason), said);
     assertTrue(!step.has("same") || named.get(step.get("same").asText()).id.equals(answer.id), said);
     if (step.has("shown") && answer.signed != null) {

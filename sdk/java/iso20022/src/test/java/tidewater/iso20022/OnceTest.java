@@ -65,6 +65,11 @@ class OnceTest extends GatewayFixture {
       return Message.read(Files.writeString(Files.createTempFile(folder, "in", ""), message(List.of(text)))).transactions().get(0);
     }
 
+    @Override
+    protected JsonNode expected(JsonNode step) {
+      return step.has("expect_of_gateway") ? step.get("expect_of_gateway") : super.expected(step);
+    }
+
     /** With the memo of a gateway, since one without does not tell for whom it was paid. */
     @Override
     protected Order plainOrder(JsonNode step) throws Exception {
