@@ -261,6 +261,7 @@ Read these twelve first. Each is listed again under its subject.
 ## The connector, the corridor and the gateway
 
 - [The connector's feed](connector-feed.md)
+- [What an acknowledgement of the feed covers](what-an-acknowledgement-covers.md)
 - [Paying through the connector, and from a file](connector-paying.md), replaced by [the connector on books](the-connector-on-books.md)
 - [A review of paying through the connector, and of `pay-file`](review-of-the-connector.md)
 - [The connector and `pay-file` on books](the-connector-on-books.md)

@@ -613,6 +613,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [teller-8: a run that had begun exited with 1](teller-8-a-begun-run-exited-with-1.md)
 - [teller-9: `pay-file` called a settled hold's reference rejected](teller-9-pay-file-called-a-settled-hold-rejected.md)
 - [teller-10: a corrected payment that is made plainly counts as a fee](teller-10-a-corrected-plain-payment-counts-as-a-fee.md): **open**
+- [abacus-2: a reference whose answer was "not known" was paid after a loss](abacus-2-not-known-was-paid-after-a-loss.md)
 
 ## SDKs and the command
 
@@ -744,6 +745,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [golive-9: a file of pesos was paid in dollars](golive-9-a-file-without-a-currency-pays-dollars.md)
 - [payer-1: last month's file passed this month's totals](payer-1-last-months-file-passes-the-totals.md)
 - [payer-7: `pay-file` paid every row, and exited with 1](payer-7-a-paid-file-exits-with-1.md)
+- [abacus-6: the check of zeros saw only one transfer of a reference](abacus-6-the-check-of-zeros-saw-one-transfer.md)
 
 ## The connector
 
@@ -839,6 +841,11 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [sluice-12: what was paid under a doubled header is paid again](sluice-12-a-doubled-header-is-paid-again.md)
 - [sluice-10: a wallet that is added at a restore of the whole machine is filed behind its readers](sluice-10-a-wallet-added-at-a-whole-restore.md)
 - [sluice-11: an acknowledged gap is filed after all](sluice-11-an-acknowledged-gap-is-filed.md)
+- [abacus-1: an acknowledgement after a loss hid new credits](abacus-1-an-acknowledgement-after-a-loss-hid-credits.md)
+- [abacus-3: an acknowledged stretch swallowed credits that had been filed](abacus-3-an-acknowledged-stretch-swallowed-credits.md)
+- [abacus-4: a rewind filed an acknowledged credit](abacus-4-a-rewind-filed-an-acknowledged-credit.md)
+- [abacus-5: a restore of the machine posted an acknowledged credit](abacus-5-a-whole-restore-posted-an-acknowledged-credit.md)
+- [abacus-7: a restore of the machine forgets a gap that the bank has not answered](abacus-7-a-whole-restore-forgets-an-unanswered-gap.md): **open**
 
 ## The ISO 20022 gateway
 

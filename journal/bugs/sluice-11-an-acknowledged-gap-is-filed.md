@@ -12,3 +12,5 @@ A loss uses positions again, and a hole would then hide new payments. So each ha
 **Test.** `an_acknowledged_gap_is_never_filed` has lost its mark, and goes on through a lost database. Our first version also left out what the same call had asked for with a later `from`: `an_acknowledgement_leaves_out_nothing_that_its_call_asks_for`.
 
 **Cost.** The table `booked` in both places, read whenever the watched wallets change. One call to the validators for each batch that reaches into such a stretch.
+
+The digest and the cutting have since given way to [a date](../what-an-acknowledgement-covers.md).

@@ -30,3 +30,5 @@ The feed goes on meanwhile, since a long history takes minutes. A feed that has 
 **Test.** `a_gap_that_an_earlier_release_has_left_stops_the_feed`.
 
 **Cost.** One reading of those statements, which begins anew if the connector is stopped before its end.
+
+**Still open.** `a_gap_of_an_earlier_release_stops_a_feed_that_may_now_read_the_log` shows the feed with a pass, and is marked as expected to fail. No fix has been tried.

@@ -192,7 +192,6 @@ impl Watchlist {
         let trail = self.sidecar.trail(last).await?;
         let sound = self.sound_until(&trail.newest_first, client).await?.max(position);
         let now = Timestamp::from(SystemTime::now()).0.cast_signed();
-        self.cut_booked(position, client).await?;
         self.store.rewind(position, sound, now.max(trail.rewound + 1), losses).await?;
         Ok(self.cursor().await.map(drop)?)
     }

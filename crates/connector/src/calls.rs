@@ -34,7 +34,7 @@ pub enum CallError {
     )]
     NoKeyForLine(WalletId),
     #[error(
-        "the ledger has not taken the note that adds a wallet, which needs a valid key with an account: {0}"
+        "the ledger has not taken the note of this call, which needs a valid key with an account: {0}"
     )]
     Refused(String),
     #[error("the ledger has no note of this call yet: {0}; repeat the call")]
@@ -58,7 +58,7 @@ pub(crate) struct Call {
 }
 
 /// What tells a feed's notes from all others.
-struct Identity {
+pub(crate) struct Identity {
     /// It comes from the database's place, so other feeds may have it too.
     name: String,
     secret: String,
@@ -66,27 +66,61 @@ struct Identity {
 }
 
 impl Identity {
-    fn memo(&self, Call { id, since }: Call, signer: WalletId) -> String {
-        let text = format!("{}{} {since}", self.prefix(), Digest(id.0));
-        let code = Hmac::<Sha256>::new_from_slice(self.secret.as_bytes());
-        let code = code.expect("any length will do").chain_update(&text).chain_update(signer.0);
-        format!("{text} {}", Digest(code.finalize().into_bytes().into()))
+    fn memo(&self, text: &str, signer: WalletId) -> String {
+        format!("{text} {}", code(&self.secret, text.as_bytes(), signer))
     }
 
-    fn prefix(&self) -> String {
-        format!("{PREFIX}{:.16} ", self.name)
+    /// How the memos of this kind begin.
+    pub fn prefix(&self, kind: &str) -> String {
+        format!("{kind}{:.16} ", self.name)
     }
 
+    /// Stands for a wallet in a note. It needs no secret, which a restore may change.
+    pub fn tag(&self, wallet: WalletId, time: Timestamp) -> Digest {
+        code(&self.name, &time.0.to_be_bytes(), wallet)
+    }
+
+    /// What follows the prefix in a note of this feed.
+    ///
     /// A machine that has gone back to before it had this secret has had another. So one of the payer's
     /// own notes counts too, if it has this name and is older than the secret.
-    fn call_in(&self, note: &LogRecord, payer: &Payer) -> Option<Call> {
+    pub fn text_in<'a>(&self, note: &'a LogRecord, kind: &str, payer: &Payer) -> Option<&'a str> {
         let (memo, signer) = (str::from_utf8(note.transfer.memo()).ok()?, note.transfer.sender());
-        let mut words = memo.strip_prefix(&self.prefix())?.split(' ');
-        let id = WalletId(words.next()?.parse::<Digest>().ok()?.0);
-        let call = Call { id, since: Position(words.next()?.parse().ok()?) };
+        let text = memo.rsplit_once(' ')?.0;
         let is_earlier = payer.signs_for(signer) && note.timestamp <= self.secret_since;
-        (is_earlier || memo == self.memo(call, signer)).then_some(call)
+        text.strip_prefix(&self.prefix(kind))
+            .filter(|_| is_earlier || memo == self.memo(text, signer))
     }
+
+    fn call_in(&self, note: &LogRecord, payer: &Payer) -> Option<Call> {
+        let (id, since) = self.text_in(note, PREFIX, payer)?.split_once(' ')?;
+        Some(Call {
+            id: WalletId(id.parse::<Digest>().ok()?.0),
+            since: Position(since.parse().ok()?),
+        })
+    }
+
+    /// Gives the note's position.
+    pub async fn note(&self, text: &str, payer: &Payer) -> Result<Position, CallError> {
+        let mut error = CallError::NoKey;
+        for signer in payer.keepers() {
+            let noted =
+                payer.note(signer, Reference(rand::random()), self.memo(text, signer)).await;
+            error = match (noted.status, noted.reason.unwrap_or_default()) {
+                (Status::Applied, _) => {
+                    return Ok(Position(noted.position.expect("it has a receipt")));
+                }
+                (Status::Pending | Status::Expired, why) => return Err(CallError::Open(why)),
+                (_, why) => CallError::Refused(why),
+            };
+        }
+        Err(error)
+    }
+}
+
+fn code(key: &str, text: &[u8], wallet: WalletId) -> Digest {
+    let code = Hmac::<Sha256>::new_from_slice(key.as_bytes()).expect("any length will do");
+    Digest(code.chain_update(text).chain_update(wallet.0).finalize().into_bytes().into())
 }
 
 pub(crate) fn new_call_id() -> WalletId {
@@ -99,8 +133,8 @@ pub(crate) fn is_call_id(wallet: &WalletId) -> bool {
     wallet.0.starts_with(ID_PREFIX)
 }
 
-fn is_like_a_call(record: &LogRecord) -> bool {
-    record.transfer.memo().starts_with(PREFIX.as_bytes())
+pub(crate) fn is_note_with(record: &LogRecord, prefix: &str) -> bool {
+    record.transfer.memo().starts_with(prefix.as_bytes())
         && record.outcome == Outcome::Applied
         && matches!(record.transfer.action(), Ok(Action::Note))
 }
@@ -131,25 +165,13 @@ impl Watchlist {
         from: Option<Position>,
         payer: &Payer,
     ) -> Result<(Position, Position), CallError> {
-        let (signers, mut error) = (payer.keepers(), CallError::NoKey);
-        if signers.is_empty() {
-            return Err(error);
+        if payer.keepers().is_empty() {
+            return Err(CallError::NoKey);
         }
         wallets.push(id);
-        let call = Call { id, since: self.watch(&wallets, from).await? };
-        let identity = self.store.identity().await?;
-        for signer in signers {
-            let memo = identity.memo(call, signer);
-            let noted = payer.note(signer, Reference(rand::random()), memo).await;
-            error = match (noted.status, noted.reason.unwrap_or_default()) {
-                (Status::Applied, _) => {
-                    return Ok((call.since, Position(noted.position.expect("it has a receipt"))));
-                }
-                (Status::Pending | Status::Expired, why) => return Err(CallError::Open(why)),
-                (_, why) => CallError::Refused(why),
-            };
-        }
-        Err(error)
+        let (since, identity) = (self.watch(&wallets, from).await?, self.store.identity().await?);
+        let text = format!("{}{} {since}", identity.prefix(PREFIX), Digest(id.0));
+        Ok((since, identity.note(&text, payer).await?))
     }
 
     /// The first of these records that notes a call which the feed lacks, with its position.
@@ -158,7 +180,7 @@ impl Watchlist {
         records: &[LogRecord],
         payer: &Payer,
     ) -> sqlx::Result<Option<(Position, Call)>> {
-        let notes = Vec::from_iter(records.iter().filter(|it| is_like_a_call(it)));
+        let notes = Vec::from_iter(records.iter().filter(|it| is_note_with(it, PREFIX)));
         if notes.is_empty() {
             return Ok(None);
         }
@@ -176,7 +198,7 @@ impl Watchlist {
 }
 
 impl Store {
-    async fn identity(&self) -> sqlx::Result<Identity> {
+    pub(crate) async fn identity(&self) -> sqlx::Result<Identity> {
         let select = query_as("SELECT name, secret, secret_since FROM feed GROUP BY only_row");
         let (name, secret, since): (_, _, Option<i64>) =
             select.fetch_one(&self.readers).in_time().await?;

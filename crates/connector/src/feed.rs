@@ -1,7 +1,6 @@
 //! Follows the log into the database.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,7 +9,6 @@ use tidewater_client::{LogRecord, ReadError};
 use tidewater_protocol::{Outcome, Position};
 use tokio::sync::{Notify, mpsc};
 
-use crate::booked::Holes;
 use crate::condition::Condition;
 use crate::halts::Halt;
 use crate::movement::MovementRow;
@@ -68,7 +66,7 @@ impl Feed<'_> {
         self.compare_with_the_log().await?;
         self.store.date_secret(&self.payer.client).await?;
         let (mut readings, mut watched) = (self.readings_from(end), None);
-        let mut last_survey = None::<(Instant, i64)>;
+        let (mut last_survey, mut has_looked_ahead) = (None::<(Instant, i64)>, false);
         loop {
             let mut ready = Vec::new();
             _ = tokio::time::timeout(QUIET, readings.recv_many(&mut ready, PAGES_AHEAD)).await;
@@ -80,6 +78,12 @@ impl Feed<'_> {
                 last_survey = Some((Instant::now(), last_watched));
             }
             self.store.check_halt().await?;
+            // Only a feed that reads statements leaves a watched wallet out.
+            if !has_looked_ahead && reading.watched.is_some() {
+                self.watchlist.look_ahead(&reading, self.payer).await?;
+                self.store.check_halt().await?;
+                has_looked_ahead = true;
+            }
             if let Some((position, call)) =
                 self.watchlist.lost_call(&reading.records, self.payer).await?
             {
@@ -105,6 +109,8 @@ impl Feed<'_> {
             let is_in_step =
                 cursor.next_position == end || (may_trail && end < cursor.next_position);
             if !is_in_step || watched.is_some_and(|it| it != cursor.last_watched) {
+                // The database may have been restored.
+                has_looked_ahead &= end <= cursor.next_position;
                 (end, watched) = (cursor.next_position, None);
                 readings = self.readings_from(end);
             }
@@ -186,11 +192,10 @@ impl Feed<'_> {
                 self.payer.client.add_holds(endings).await?;
                 continue;
             }
-            let positions = cursor.next_position..end.position;
-            let entries = self.entries_of(reading, positions, &watched).await?;
+            let entries = self.entries_of(reading, cursor.next_position, &watched);
             let left_out = self.watchlist.left_out_of(reading, cursor.next_position, &watched);
             drop(watched);
-            self.watchlist.note_left_out(&left_out).await?;
+            self.watchlist.note_left_out(left_out, end.position, &self.payer.client).await?;
             let has_movements = !entries.is_empty();
             if self.store.file(cursor, end, entries).await? {
                 if has_movements {
@@ -201,25 +206,19 @@ impl Feed<'_> {
         }
     }
 
-    /// What is to be filed of a reading that ends with these positions.
-    async fn entries_of(
-        &self,
-        reading: &Reading,
-        positions: Range<Position>,
-        watched: &Known,
-    ) -> Result<Vec<Encoded>, ReadError> {
+    /// What is to be filed of a reading, from this position on.
+    fn entries_of(&self, reading: &Reading, start: Position, watched: &Known) -> Vec<Encoded> {
         let (committee, directory) =
             (self.payer.client.network().committee(), self.payer.directory());
-        let holes = Holes::among(&watched.booked, positions.clone(), &self.payer.client).await?;
         let records = reading.records.par_iter().with_min_len(RECORDS_FOR_A_CORE);
-        let unfiled = records.filter(|it| it.position >= positions.start);
         let rows_of = |it: &LogRecord| {
-            let is_watched = |wallet: &_| {
-                watched.includes(wallet, it.position) && !holes.has(wallet, it.position)
-            };
-            MovementRow::all_in(it, &committee, &directory, is_watched)
+            MovementRow::all_in(it, &committee, &directory, |wallet| watched.wants(wallet, it))
         };
-        Ok(unfiled.flat_map_iter(rows_of).map(Encoded::from).collect())
+        records
+            .filter(|it| it.position >= start)
+            .flat_map_iter(rows_of)
+            .map(Encoded::from)
+            .collect()
     }
 
     /// Reads on a task of its own, for as long as the readings are wanted.

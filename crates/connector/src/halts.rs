@@ -1,14 +1,12 @@
 //! Stops a feed that may lack movements which only the bank can name, until the bank has answered.
 
-use std::collections::HashSet;
-
 use sqlx::{query, query_as};
 use tidewater_client::Client;
 use tidewater_protocol::{Position, Timestamp, WalletId};
 
 use crate::calls::Call;
-use crate::database::{InTime, for_rows};
-use crate::{FeedError, Store, Watchlist};
+use crate::database::InTime;
+use crate::{FeedError, Payer, Store, Watchlist};
 
 /// Why the feed waits for the bank.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -17,7 +15,8 @@ pub enum Halt {
     #[error(
         "the feed lacks a call that has watched wallets, as when its machine has been restored. Watch \
         all your wallets again with `\"from\": {0}`, and add `\"acknowledge\": {0}` to the last of those \
-        calls. Then take every reader back to that answer's `after`"
+        calls. Then take every reader back to that answer's `after`. That also files what you had \
+        acknowledged from there on, so leave out what you have booked in another way"
     )]
     LostCall(Position),
     /// A wallet of the connector's own has moved before it was watched, or one was left out for a while, or an
@@ -38,14 +37,14 @@ impl Watchlist {
     pub(crate) async fn acknowledge(
         &self,
         position: Position,
-        client: &Client,
+        payer: &Payer,
     ) -> Result<(), FeedError> {
         match self.store.check_halt().await {
             Err(FeedError::Halted(Halt::LostCall(it))) if it == position => {
-                self.store.acknowledge_lost_calls(position, client).await
+                self.store.acknowledge_lost_calls(position, &payer.client).await
             }
             Err(FeedError::Halted(Halt::Unproven)) if position.0 == 0 => {
-                self.acknowledge_unproven(client).await
+                self.acknowledge_unproven(payer).await
             }
             other => other,
         }
@@ -105,13 +104,5 @@ impl Store {
             Ok((wallet.parse().map_err(sqlx::Error::decode)?, Position(since.cast_unsigned())))
         };
         rows.into_iter().map(parse).collect()
-    }
-
-    /// The bank has said from where it needs these wallets.
-    pub(crate) async fn note_proven(&self, wallets: &HashSet<WalletId>) -> sqlx::Result<()> {
-        let (mut change, wallets) = (self.begin().await?, Vec::from_iter(wallets));
-        let delete = "DELETE FROM unproven WHERE wallet IN (ROWS)";
-        for_rows(&mut change, delete, &wallets, 1, |to, it| to.bind(it.to_string())).await?;
-        change.commit().in_time().await
     }
 }

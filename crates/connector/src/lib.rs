@@ -7,6 +7,7 @@
 mod api;
 mod balances;
 mod booked;
+mod booked_notes;
 mod bookmarks;
 mod calls;
 mod carry_over;
@@ -31,6 +32,7 @@ mod memory;
 mod movement;
 mod old_gaps;
 mod old_keys;
+mod omissions;
 mod other_books;
 mod outgoing;
 mod payee;

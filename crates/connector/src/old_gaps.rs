@@ -3,18 +3,17 @@
 //! That release noted no stretch which it had passed without a wallet of `--unwatch`. Only a feed that may not
 //! read the log has left any out.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use sqlx::{query_as, query_scalar};
 use tidewater_client::{LogRecord, ReadError, Stretch};
 use tidewater_protocol::{Position, WalletId};
 
-use crate::booked::Holes;
 use crate::database::InTime;
 use crate::movement::NUMBERS_PER_POSITION;
+use crate::omissions::{Omission, date_before};
 use crate::recheck::wanted;
-use crate::surveys::Stretches;
 use crate::{FeedError, Payer, Store, Watchlist};
 
 impl Watchlist {
@@ -36,23 +35,30 @@ impl Watchlist {
         else {
             return Ok(());
         };
-        let (mut reached, mut gaps) = (start.max(first), Stretches::new());
+        let (mut reached, mut gaps) = (start.max(first), HashMap::new());
         let mut follower = payer.client.follow_wallets(&wallets, reached);
         while reached < end {
             let Stretch { end: mark, records, .. } = follower.try_next().await?;
             let positions = reached..mark.position.clamp(reached, end);
             reached = positions.end;
-            let unfiled = self.unfiled(records, positions, payer).await?;
+            let unfiled = self.unfiled(records, positions).await?;
             for (position, wallet) in unfiled.into_iter().filter(|it| wallets.contains(&it.1)) {
                 gaps.entry(wallet).or_insert([position; 2])[1] = Position(position.0 + 1);
             }
         }
-        if !gaps.is_empty() && self.undone_from(&payer.client).await?.is_some() {
+        let mut missing = Vec::new();
+        for (wallet, [since, until]) in gaps {
+            let dated = date_before(until, &payer.client).await?;
+            missing.extend(
+                self.missing_among(&[Omission { wallet, since, until, dated }], payer).await?,
+            );
+        }
+        if !missing.is_empty() && self.undone_from(&payer.client).await?.is_some() {
             return Err(ReadError::Undone.into());
         }
         // A feed that has gone back meanwhile may have lacked them only for a moment.
         if self.store.cursor().await?.returns == cursor.returns {
-            self.store.note_compared(&wallets, &gaps).await?;
+            self.store.note_compared(&wallets, &missing).await?;
         }
         Ok(())
     }
@@ -62,17 +68,14 @@ impl Watchlist {
         &self,
         mut records: Vec<LogRecord>,
         positions: Range<Position>,
-        payer: &Payer,
     ) -> Result<Vec<(Position, WalletId)>, FeedError> {
         records.retain(|it| positions.contains(&it.position));
-        let (mut due, booked) =
-            self.cursor().await.map(|(_, it)| (wanted(&records, &it), it.booked.clone()))?;
+        let mut due = wanted(&records, &self.cursor().await?.1);
         for it in self.store.filed(positions.clone()).await? {
             due.remove(&(Position(it.position), it.wallet));
         }
         let unpruned = self.store.filed_by_earlier_release().await?.start;
-        let holes = Holes::among(&booked, positions, &payer.client).await?;
-        Ok(due.into_iter().filter(|it| it.0 >= unpruned && !holes.has(&it.1, it.0)).collect())
+        Ok(due.into_iter().filter(|it| it.0 >= unpruned).collect())
     }
 }
 

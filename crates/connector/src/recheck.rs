@@ -64,10 +64,10 @@ impl Watchlist {
 /// The positions at which watched wallets have movements.
 pub(crate) fn wanted(records: &[LogRecord], watched: &Known) -> BTreeSet<(Position, WalletId)> {
     let applied = records.iter().filter(|it| it.outcome == Outcome::Applied);
-    let sides = applied.flat_map(|it| {
-        it.transfer.legs().flat_map(|leg| [(it.position, leg.from), (it.position, leg.to)])
-    });
-    sides.filter(|it| it.1 != WalletId::HELD && watched.includes(&it.1, it.0)).collect()
+    let sides = applied
+        .flat_map(|it| it.transfer.legs().flat_map(move |leg| [(it, leg.from), (it, leg.to)]));
+    let sides = sides.filter(|it| it.1 != WalletId::HELD && watched.wants(&it.1, it.0));
+    sides.map(|it| (it.0.position, it.1)).collect()
 }
 
 fn first_difference(

@@ -10,7 +10,7 @@ use tidewater_client::Bookmark;
 use tidewater_protocol::{Position, WalletId};
 
 use crate::database::InTime;
-use crate::surveys::{Stretches, decode_stretches};
+use crate::omissions::{self, Omission};
 use crate::{Store, booked, bookmarks};
 
 pub(crate) struct Sidecar {
@@ -105,44 +105,43 @@ impl Sidecar {
         Ok(false)
     }
 
-    pub async fn add_left_out(&self, stretches: &Stretches) -> sqlx::Result<()> {
-        for file in &self.files {
-            for (wallet, [since, until]) in stretches {
-                let widen = query(
-                    "INSERT INTO left_out VALUES ($1, $2, $3) \
-                ON CONFLICT DO UPDATE SET since = min(since, $2), until = max(until, $3)",
-                );
-                let widen = widen.bind(wallet.to_string()).bind(since.0.cast_signed());
-                widen.bind(until.0.cast_signed()).execute(file).await?;
-            }
-        }
-        Ok(())
+    /// The `new` ones take the place of the `old` ones, which they go on from.
+    pub async fn add_left_out(&self, old: &[Omission], new: &[Omission]) -> sqlx::Result<()> {
+        self.for_each("REPLACE INTO left_out VALUES ($1, $2, $3, $4)", new).await?;
+        let delete = "DELETE FROM left_out WHERE (wallet, since, until, dated) = ($1, $2, $3, $4)";
+        self.for_each(delete, old).await
     }
 
-    /// The parts from `position` on of the stretches that the feed has passed without a wallet.
-    pub async fn left_out_beyond(&self, position: Position) -> sqlx::Result<Stretches> {
+    pub async fn left_out(&self) -> sqlx::Result<Vec<Omission>> {
+        self.omissions("SELECT * FROM left_out").await
+    }
+
+    pub async fn booked(&self) -> sqlx::Result<Vec<Omission>> {
+        self.omissions(booked::SELECT).await
+    }
+
+    pub async fn add_booked(&self, all: &[Omission]) -> sqlx::Result<()> {
+        self.for_each(booked::MERGE, all).await
+    }
+
+    async fn omissions(&self, select: &'static str) -> sqlx::Result<Vec<Omission>> {
         let mut rows = Vec::new();
         for file in &self.files {
-            let select =
-                query_as("SELECT wallet, max(since, $1), until FROM left_out WHERE until > $1");
-            rows.extend(select.bind(position.0.cast_signed()).fetch_all(file).await?);
+            rows.extend(query_as::<_, omissions::Row>(select).fetch_all(file).await?);
         }
-        decode_stretches(rows)
+        omissions::decode(rows)
     }
 
-    pub async fn booked(&self) -> sqlx::Result<Vec<booked::Row>> {
-        let mut rows = Vec::new();
+    async fn for_each(&self, statement: &'static str, all: &[Omission]) -> sqlx::Result<()> {
         for file in &self.files {
-            rows.extend(query_as::<_, booked::Row>(booked::SELECT).fetch_all(file).await?);
-        }
-        Ok(rows)
-    }
-
-    pub async fn add_booked(&self, rows: &[booked::Row]) -> sqlx::Result<()> {
-        for file in &self.files {
-            for (wallet, since, position, block, until) in rows {
-                let merge = query(booked::MERGE).bind(wallet).bind(since).bind(position);
-                merge.bind(block).bind(until).execute(file).await?;
+            for (wallet, since, until, dated) in all.iter().map(Omission::row) {
+                query(statement)
+                    .bind(wallet)
+                    .bind(since)
+                    .bind(until)
+                    .bind(dated)
+                    .execute(file)
+                    .await?;
             }
         }
         Ok(())

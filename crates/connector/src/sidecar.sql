@@ -19,15 +19,20 @@ CREATE TABLE IF NOT EXISTS learned (wallet TEXT PRIMARY KEY, position BIGINT NOT
 -- Whether the validators have let this copy read the log without a member's pass, when it last asked.
 CREATE TABLE IF NOT EXISTS log_access (only_row BIGINT PRIMARY KEY, is_allowed BOOLEAN NOT NULL) WITHOUT ROWID;
 
--- The feed has passed positions in this stretch without the wallet, for `--unwatch`.
-CREATE TABLE IF NOT EXISTS left_out (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL, until BIGINT NOT NULL) WITHOUT ROWID;
+-- As in the database, but also those that have been surveyed.
+CREATE TABLE IF NOT EXISTS left_out (
+    wallet TEXT NOT NULL,
+    since BIGINT NOT NULL,
+    until BIGINT NOT NULL,
+    dated BIGINT NOT NULL,
+    PRIMARY KEY (wallet, since, until, dated)
+) WITHOUT ROWID;
 
 -- As in the database.
 CREATE TABLE IF NOT EXISTS booked (
     wallet TEXT NOT NULL,
     since BIGINT NOT NULL,
-    position BIGINT NOT NULL,
-    block BLOB NOT NULL,
     until BIGINT NOT NULL,
-    PRIMARY KEY (wallet, since, position, block)
+    dated BIGINT NOT NULL,
+    PRIMARY KEY (wallet, since, dated)
 ) WITHOUT ROWID;

@@ -2,33 +2,23 @@
 //!
 //! What is due follows from the database alone, so a restore that takes a halt away brings its survey back.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
-use sqlx::{query, query_as, query_scalar};
+use sqlx::{AnyConnection, query, query_scalar};
 use tidewater_client::{Client, ReadError};
 use tidewater_protocol::{AccountSummary, Currency, Position, WalletId};
 
 use crate::database::{InTime, for_rows};
+use crate::omissions::{Omission, date_before, for_omissions};
 use crate::source::Reading;
 use crate::watchlist::Known;
-use crate::{CallError, Payer, Store, Watchlist};
+use crate::{CallError, FeedError, Payer, Store, Watchlist};
 
-/// For each wallet, its first position and the one after its last.
-pub(crate) type Stretches = HashMap<WalletId, [Position; 2]>;
-
-/// The statement that widens this table's stretches to take in new ones.
-macro_rules! widen {
-    ($table:literal) => {
-        concat!(
-            "INSERT INTO ",
-            $table,
-            " AS it VALUES ROWS ON CONFLICT (wallet) DO UPDATE SET \
-            since = CASE WHEN excluded.since < it.since THEN excluded.since ELSE it.since END, \
-            until = CASE WHEN excluded.until > it.until THEN excluded.until ELSE it.until END"
-        )
-    };
-}
+const DELETE_LEFT_OUT: &str =
+    "DELETE FROM left_out WHERE (wallet, since, until, dated) IN (VALUES ROWS)";
+const DELETE_MISSING: &str =
+    "DELETE FROM missing WHERE (wallet, since, until, dated) IN (VALUES ROWS)";
 
 impl Watchlist {
     pub(crate) async fn survey(&self, payer: &Payer) -> Result<(), CallError> {
@@ -36,48 +26,68 @@ impl Watchlist {
         self.survey_returned(payer).await
     }
 
-    /// What this reading lacks from `start` on. Only one of statements leaves a wallet out.
+    /// The wallets that this reading lacks, each with its first position from `start` on. Only a reading of
+    /// statements leaves any out.
     pub(crate) fn left_out_of(
         &self,
         reading: &Reading,
         start: Position,
         known: &Known,
-    ) -> Stretches {
-        let (Some(_), Some(end)) = (reading.watched, reading.marks.last()) else {
-            return Stretches::new();
-        };
-        let stretch = |&it: &WalletId| Some((it, [known.since(&it)?.max(start), end.position]));
-        self.unwatched.iter().filter_map(stretch).filter(|(_, [start, end])| start < end).collect()
+    ) -> Vec<(WalletId, Position)> {
+        let unwatched = self.unwatched.iter().filter(|_| reading.watched.is_some());
+        unwatched.filter_map(|&it| Some((it, known.since(&it)?.max(start)))).collect()
     }
 
-    /// The feed is about to pass these stretches without their wallets.
-    pub(crate) async fn note_left_out(&self, stretches: &Stretches) -> sqlx::Result<()> {
-        if stretches.is_empty() {
-            return Ok(());
-        }
-        self.sidecar.add_left_out(stretches).await?;
-        self.store.note_left_out(stretches).await
+    /// The feed is about to go on to `until` without these wallets.
+    pub(crate) async fn note_left_out(
+        &self,
+        mut wallets: Vec<(WalletId, Position)>,
+        until: Position,
+        client: &Client,
+    ) -> Result<(), FeedError> {
+        wallets.retain(|it| it.1 < until);
+        let Some(start) = wallets.iter().map(|it| it.1).min() else { return Ok(()) };
+        let (before, dated) =
+            tokio::try_join!(date_before(start, client), date_before(until, client))?;
+        // Only one that ends just here, and in this log, goes on.
+        let mut old = self.sidecar.left_out().await?;
+        old.retain(|it| {
+            (it.until, it.dated) == (start, before) && wallets.contains(&(it.wallet, start))
+        });
+        let new = Vec::from_iter(wallets.into_iter().map(|(wallet, since)| {
+            let earlier = old.iter().filter(|it| it.wallet == wallet).map(|it| it.since);
+            Omission { wallet, since: earlier.min().unwrap_or(since), until, dated }
+        }));
+        self.sidecar.add_left_out(&old, &new).await?;
+        Ok(self.store.note_left_out(&old, &new).await?)
     }
 
     /// A restored database would file those that it has not reached behind their readers.
     pub(crate) async fn put_back_left_out(&self) -> sqlx::Result<()> {
-        let lost = self.sidecar.left_out_beyond(self.store.cursor().await?.furthest()).await?;
-        self.note_left_out(&lost).await
+        let (furthest, mut lost) =
+            (self.store.cursor().await?.furthest(), self.sidecar.left_out().await?);
+        lost.iter_mut().for_each(|it| it.since = it.since.max(furthest));
+        lost.retain(|it| !it.is_empty());
+        if lost.is_empty() {
+            return Ok(());
+        }
+        self.store.note_left_out(&[], &lost).await
     }
 
-    /// Checks the stretch for which a wallet was left out, once this copy files it again.
+    /// Checks what a wallet was left out of, once this copy files it again.
     async fn survey_returned(&self, payer: &Payer) -> Result<(), CallError> {
-        let select = "SELECT wallet, since, until FROM left_out GROUP BY wallet";
-        let mut due = self.store.stretches(select).await?;
+        let select =
+            "SELECT wallet, since, until, dated FROM left_out GROUP BY wallet, since, until, dated";
+        let mut due = self.store.omissions(select).await?;
         let has_log =
             payer.client.has_members_pass() || self.sidecar.log_access().await? == Some(true);
-        due.retain(|&it, _| {
-            !self.unwatched.contains(&it) && (has_log || payer.client.has_pass_for(it))
+        due.retain(|&Omission { wallet, .. }| {
+            !self.unwatched.contains(&wallet) && (has_log || payer.client.has_pass_for(wallet))
         });
         if due.is_empty() {
             return Ok(());
         }
-        let missing = those_that_may_have_moved(&due, payer).await?;
+        let missing = self.missing_among(&due, payer).await?;
         Ok(self.store.note_surveyed(&[], &due, &missing).await?)
     }
 
@@ -92,64 +102,96 @@ impl Watchlist {
         let (cursor, known) = self.cursor().await?;
         let ends = Vec::from_iter(new.iter().filter_map(|&it| Some((it, known.since(&it)?))));
         drop(known);
-        let beginning = self.sidecar.earliest().await?.unwrap_or(cursor.earliest);
-        let due = Stretches::from_iter(ends.into_iter().map(|it| (it.0, [beginning, it.1])));
-        let missing = those_that_may_have_moved(&due, payer).await?;
+        let since = self.sidecar.earliest().await?.unwrap_or(cursor.earliest);
+        let mut dates = HashMap::new();
+        for end in BTreeSet::from_iter(ends.iter().map(|it| it.1).filter(|&it| since < it)) {
+            match date_before(end, &payer.client).await {
+                Err(ReadError::Undone) => return Ok(()),
+                date => dates.insert(end, date.map_err(CallError::Unsurveyed)?),
+            };
+        }
+        // Until the rewind, a wallet's beginning may be a position of a log that is lost.
+        if !dates.is_empty() && self.is_undone(&payer.client).await? {
+            return Ok(());
+        }
+        let due = Vec::from_iter(ends.iter().filter_map(|&(wallet, until)| {
+            Some(Omission { wallet, since, until, dated: *dates.get(&until)? })
+        }));
+        let missing = self.missing_among(&due, payer).await?;
         Ok(self
             .store
-            .note_surveyed(&Vec::from_iter(due.into_keys()), &Stretches::new(), &missing)
+            .note_surveyed(&Vec::from_iter(ends.iter().map(|it| it.0)), &[], &missing)
             .await?)
+    }
+
+    async fn is_undone(&self, client: &Client) -> Result<bool, CallError> {
+        match self.undone_from(client).await {
+            Err(FeedError::Database(error)) => Err(error.into()),
+            Err(FeedError::Log(error)) => Err(CallError::Unsurveyed(error)),
+            found => Ok(!matches!(found, Ok(None))),
+        }
     }
 
     /// Ends the halt for those of these wallets that lack nothing once they are filed from `since`.
     /// Where no survey has found what is missing, only the bank can tell.
     pub(crate) async fn prove(
         &self,
-        mut wallets: HashSet<WalletId>,
+        wallets: HashSet<WalletId>,
         since: Position,
         payer: &Payer,
     ) -> Result<(), CallError> {
-        let mut left = self.store.missing().await?;
-        left.retain(|wallet, _| wallets.contains(wallet));
-        left.values_mut().for_each(|it| it[1] = it[1].min(since));
-        self.store.shorten_missing(&left).await?;
-        let left = those_that_may_have_moved(&left, payer).await?;
-        wallets.retain(|it| !left.contains_key(it));
-        Ok(self.store.note_proven(&wallets).await?)
+        let mut old = self.store.missing().await?;
+        old.retain(|it| wallets.contains(&it.wallet));
+        // An acknowledgement must not leave out what a call has asked for, even if the survey fails.
+        let shorter = old.iter().map(|&it| Omission { until: it.until.min(since), ..it });
+        let shorter = Vec::from_iter(shorter);
+        self.store.replace_missing(&old, &shorter).await?;
+        let left = self.missing_among(&shorter, payer).await?;
+        let lacking = HashSet::<_>::from_iter(left.iter().map(|it| it.wallet));
+        let proven = Vec::from_iter(wallets.difference(&lacking).copied());
+        let answered =
+            Vec::from_iter(shorter.into_iter().filter(|it| !lacking.contains(&it.wallet)));
+        let mut change = self.store.begin().await?;
+        note_answered(&mut change, &proven, &answered).await?;
+        Ok(change.commit().in_time().await?)
     }
-}
 
-/// A wallet whose key this copy lacks may have moved in any stretch that is not empty.
-async fn those_that_may_have_moved(all: &Stretches, payer: &Payer) -> Result<Stretches, CallError> {
-    let mut all = all.clone();
-    all.retain(|_, [start, end]| start < end);
-    let (own, mut moved): (Stretches, Stretches) =
-        all.into_iter().partition(|it| payer.wallets.contains_key(&it.0));
-    if own.is_empty() {
-        return Ok(moved);
-    }
-    let wallets = Vec::from_iter(own.keys().copied());
-    let findings = payer.client.survey(&wallets).read().await.map_err(CallError::Unsurveyed)?;
-    for summary in findings.summaries() {
-        let stretch = own[&summary.wallet];
-        for account in &summary.accounts {
-            if may_have_moved(&payer.client, summary.wallet, account, stretch).await {
-                moved.insert(summary.wallet, stretch);
-                break;
+    /// Their parts that are not filed, and in which the wallet may have moved. One whose key this copy lacks
+    /// may have moved in any.
+    pub(crate) async fn missing_among(
+        &self,
+        all: &[Omission],
+        payer: &Payer,
+    ) -> Result<Vec<Omission>, CallError> {
+        let mut parts = Vec::new();
+        for it in all {
+            parts.extend(self.store.unfiled_parts(it.in_present_log(&payer.client)).await?);
+        }
+        let (own, mut missing): (Vec<_>, Vec<_>) =
+            parts.into_iter().partition(|it| payer.wallets.contains_key(&it.wallet));
+        if own.is_empty() {
+            return Ok(missing);
+        }
+        let wallets = Vec::from_iter(BTreeSet::from_iter(own.iter().map(|it| it.wallet)));
+        let findings = payer.client.survey(&wallets).read().await.map_err(CallError::Unsurveyed)?;
+        for summary in findings.summaries() {
+            for &part in own.iter().filter(|it| it.wallet == summary.wallet) {
+                for account in &summary.accounts {
+                    if may_have_moved(&payer.client, part, account).await {
+                        missing.push(part);
+                        break;
+                    }
+                }
             }
         }
+        Ok(missing)
     }
-    Ok(moved)
 }
 
-/// Whether the account has a transfer from `start` to just before `end`. History that cannot be read counts
-/// as one, since the bank can answer for it.
-async fn may_have_moved(
-    client: &Client,
-    wallet: WalletId,
-    account: &AccountSummary,
-    [start, end]: [Position; 2],
-) -> bool {
+/// Whether the account has a transfer in it. History that cannot be read counts as one, since the bank can
+/// answer for it.
+async fn may_have_moved(client: &Client, part: Omission, account: &AccountSummary) -> bool {
+    let Omission { wallet, since: start, until: end, .. } = part;
     match account.latest {
         latest if latest < Some(start) => false,
         latest if latest < Some(end) => true,
@@ -167,8 +209,10 @@ async fn count_before(
     currency: Currency,
     position: Position,
 ) -> Result<u64, ReadError> {
-    let Some(last) = position.0.checked_sub(1) else { return Ok(0) };
-    let time = client.results_at(Position(last)).await?.ok_or(ReadError::Undone)?.timestamp;
+    if position.0 == 0 {
+        return Ok(0);
+    }
+    let time = date_before(position, client).await?;
     let end = time + Duration::from_micros(1);
     let evidence = client.evidence(wallet, currency, Some(time), Some(end)).await?;
     // The opening balance is from before that block, and the records must reach beyond it.
@@ -185,53 +229,49 @@ impl Store {
         Ok(select.fetch_all(&self.readers).in_time().await?.into_iter().collect())
     }
 
-    /// Where the movements lie for which a survey has halted the feed.
-    pub(crate) async fn missing(&self) -> sqlx::Result<Stretches> {
-        self.stretches(
-            "SELECT wallet, since, until FROM missing WHERE wallet IN (SELECT wallet FROM unproven) GROUP BY wallet",
+    /// What a survey has halted the feed for.
+    pub(crate) async fn missing(&self) -> sqlx::Result<Vec<Omission>> {
+        self.omissions(
+            "SELECT wallet, since, until, dated FROM missing WHERE wallet IN (SELECT wallet FROM unproven) \
+            GROUP BY wallet, since, until, dated",
         )
         .await
     }
 
-    /// An acknowledgement must not leave out what a call has asked for.
-    async fn shorten_missing(&self, shorter: &Stretches) -> sqlx::Result<()> {
-        for (wallet, [_, until]) in shorter {
-            let update = query("UPDATE missing SET until = $1 WHERE wallet = $2 AND until > $1");
-            self.write(update.bind(until.0.cast_signed()).bind(wallet.to_string())).await?;
-        }
-        Ok(())
+    async fn replace_missing(&self, old: &[Omission], new: &[Omission]) -> sqlx::Result<()> {
+        let mut change = self.begin().await?;
+        for_omissions(&mut change, DELETE_MISSING, old).await?;
+        add_missing(&mut change, new).await?;
+        change.commit().in_time().await
     }
 
-    async fn stretches(&self, select: &'static str) -> sqlx::Result<Stretches> {
-        decode_stretches(query_as(select).fetch_all(&self.readers).in_time().await?)
-    }
-
-    async fn note_left_out(&self, stretches: &Stretches) -> sqlx::Result<()> {
+    async fn note_left_out(&self, old: &[Omission], new: &[Omission]) -> sqlx::Result<()> {
         let mut change = self.begin_unsynced().await?;
-        for_stretches(&mut change, widen!("left_out"), stretches).await?;
+        for_omissions(&mut change, DELETE_LEFT_OUT, old).await?;
+        let insert = "INSERT INTO left_out VALUES ROWS ON CONFLICT DO NOTHING";
+        for_omissions(&mut change, insert, new).await?;
         change.commit().in_time().await
     }
 
     async fn note_surveyed(
         &self,
         new: &[WalletId],
-        returned: &Stretches,
-        missing: &Stretches,
+        returned: &[Omission],
+        missing: &[Omission],
     ) -> sqlx::Result<()> {
         let mut change = self.begin().await?;
         let insert = "INSERT INTO surveyed VALUES ROWS ON CONFLICT (wallet) DO NOTHING";
         for_wallets(&mut change, insert, new).await?;
         note_missing(&mut change, missing).await?;
-        // One that another copy has widened meanwhile is still due.
-        let done = "DELETE FROM left_out WHERE (wallet, since, until) IN (VALUES ROWS)";
-        for_stretches(&mut change, done, returned).await?;
+        // One that another copy has gone on from meanwhile is still due.
+        for_omissions(&mut change, DELETE_LEFT_OUT, returned).await?;
         change.commit().in_time().await
     }
 
     pub(crate) async fn note_compared(
         &self,
         wallets: &[WalletId],
-        missing: &Stretches,
+        missing: &[Omission],
     ) -> sqlx::Result<()> {
         let mut change = self.begin().await?;
         let insert = "INSERT INTO compared VALUES ROWS ON CONFLICT (wallet) DO NOTHING";
@@ -242,38 +282,36 @@ impl Store {
 }
 
 /// Halts the feed for these.
-async fn note_missing(change: &mut sqlx::AnyConnection, missing: &Stretches) -> sqlx::Result<()> {
+pub(crate) async fn note_missing(
+    change: &mut AnyConnection,
+    missing: &[Omission],
+) -> sqlx::Result<()> {
     let answered = query("DELETE FROM missing WHERE wallet NOT IN (SELECT wallet FROM unproven)");
     answered.execute(&mut *change).in_time().await?;
     let insert = "INSERT INTO unproven VALUES ROWS ON CONFLICT (wallet) DO NOTHING";
-    for_wallets(change, insert, &Vec::from_iter(missing.keys().copied())).await?;
-    for_stretches(change, widen!("missing"), missing).await
+    for_wallets(change, insert, &Vec::from_iter(missing.iter().map(|it| it.wallet))).await?;
+    add_missing(change, missing).await
+}
+
+/// Ends the halt for each of these wallets that has no other omission than these.
+pub(crate) async fn note_answered(
+    change: &mut AnyConnection,
+    wallets: &[WalletId],
+    answered: &[Omission],
+) -> sqlx::Result<()> {
+    for_omissions(change, DELETE_MISSING, answered).await?;
+    let delete = "DELETE FROM unproven WHERE wallet IN (ROWS) AND wallet NOT IN (SELECT wallet FROM missing)";
+    for_wallets(change, delete, wallets).await
+}
+
+async fn add_missing(change: &mut AnyConnection, missing: &[Omission]) -> sqlx::Result<()> {
+    for_omissions(change, "INSERT INTO missing VALUES ROWS ON CONFLICT DO NOTHING", missing).await
 }
 
 async fn for_wallets(
-    change: &mut sqlx::AnyConnection,
+    change: &mut AnyConnection,
     statement: &'static str,
     wallets: &[WalletId],
 ) -> sqlx::Result<()> {
     for_rows(change, statement, wallets, 1, |to, it| to.bind(it.to_string())).await.map(drop)
-}
-
-async fn for_stretches(
-    change: &mut sqlx::AnyConnection,
-    statement: &'static str,
-    stretches: &Stretches,
-) -> sqlx::Result<()> {
-    let rows = Vec::from_iter(stretches.iter().map(|it| (*it.0, *it.1)));
-    let done = for_rows(change, statement, &rows, 3, |to, (wallet, [since, until])| {
-        to.bind(wallet.to_string()).bind(since.0.cast_signed()).bind(until.0.cast_signed())
-    });
-    done.await.map(drop)
-}
-
-pub(crate) fn decode_stretches(rows: Vec<(String, i64, i64)>) -> sqlx::Result<Stretches> {
-    let parse = |(wallet, since, until): (String, i64, i64)| {
-        let stretch = [since, until].map(|it| Position(it.cast_unsigned()));
-        Ok((wallet.parse().map_err(sqlx::Error::decode)?, stretch))
-    };
-    rows.into_iter().map(parse).collect()
 }

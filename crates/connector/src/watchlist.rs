@@ -6,11 +6,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use tidewater_client::LogRecord;
 use tidewater_protocol::{Position, WalletId};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::Store;
-use crate::booked::Booked;
+use crate::omissions::Omission;
 use crate::sidecar::Sidecar;
 use crate::standing::Standing;
 use crate::store::Cursor;
@@ -46,7 +47,7 @@ pub(crate) struct Known {
     /// The beginning that was last saved.
     beginning: Option<Position>,
     /// As of `last_watched`.
-    pub booked: Vec<Booked>,
+    pub booked: Vec<Omission>,
 }
 
 impl Known {
@@ -60,6 +61,12 @@ impl Known {
 
     pub fn since(&self, wallet: &WalletId) -> Option<Position> {
         self.wanted.get(wallet).copied()
+    }
+
+    /// Whether this record's movements of the wallet are to be filed.
+    pub fn wants(&self, wallet: &WalletId, record: &LogRecord) -> bool {
+        self.includes(wallet, record.position)
+            && !self.booked.iter().any(|it| it.covers(wallet, record))
     }
 
     pub fn includes(&self, wallet: &WalletId, position: Position) -> bool {

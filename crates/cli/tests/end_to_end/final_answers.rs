@@ -10,7 +10,7 @@ use tidewater_protocol::{
 use tidewater_testkit::expect_failure;
 
 use crate::connector::Connector;
-use crate::feed::network_that_can_go_back;
+use crate::feed::{network_that_can_accept_a_loss, network_that_can_go_back};
 use crate::handovers::{amend, founders};
 use crate::harness::{ALICE, BOB, Folder};
 use crate::upgrade::{start_all, take_turn, unpack};
@@ -184,6 +184,12 @@ async fn a_signer_sees_the_reference_that_an_order_without_claims_uses_up() {
 
 /// Without an outbox, and then with the command under the same reference. It gives both ids.
 async fn seize_twice(folder: &Folder) -> [String; 2] {
+    let first = seize_plainly(folder).await;
+    let again = format!("--json wallet seize {BOB} --amount 2 --key {ISSUER} --reference COURT");
+    [first, id_in(&folder.run(&again).json(0)).into()]
+}
+
+async fn seize_plainly(folder: &Folder) -> String {
     folder.run(&format!("--json wallet freeze {BOB} --key {ISSUER}")).json(0);
     let (client, issuer) = (folder.client(), folder.wallet(ISSUER));
     let signer = Signatory::first_key_of(issuer.id());
@@ -191,8 +197,7 @@ async fn seize_twice(folder: &Folder) -> [String; 2] {
     let first =
         issuer.cosign(&unsigned(&with_reference(order, "COURT").unwrap()).unwrap()).unwrap();
     assert_eq!(client.submit(first.clone()).await.unwrap().entry().outcome, Outcome::Applied);
-    let again = format!("--json wallet seize {BOB} --amount 2 --key {ISSUER} --reference COURT");
-    [first.id().to_string(), id_in(&folder.run(&again).json(0)).into()]
+    first.id().to_string()
 }
 
 #[tokio::test]
@@ -286,15 +291,7 @@ fn a_key_that_another_folder_pays_later_has_a_fence_too() {
 async fn the_plain_payment_after_eight_fees_is_not_denied() {
     let folder = Folder::new();
     let _network = folder.localnet(1);
-    let (client, alice) = (folder.client(), folder.wallet(ALICE));
-    let pay_plainly = async |amount| {
-        let mut order = client.order(folder.wallet(BOB).id(), Currency::USD, amount).await;
-        order.reference = key("R");
-        client.submit(alice.sign(&order).unwrap()).await.unwrap();
-    };
-    for amount in (1..=8).chain([100]) {
-        pay_plainly(amount).await;
-    }
+    pay_bob_plainly(&folder, "R", (1..=8).chain([100])).await;
     let repeat = folder.run(&format!("send --from {ALICE} --to {BOB} --amount 1 --reference R"));
     assert_eq!(repeat.code, 6, "{}", repeat.errors);
     assert!(repeat.errors.contains("it is not known"), "{}", repeat.errors);
@@ -307,4 +304,61 @@ async fn in_version_7_too_a_seizure_without_an_outbox_is_not_made_again_by_one()
     crate::upgrade::amend(&folder, "powers", "--set issuer_seizes_USD=1");
     let [first, again] = seize_twice(&folder).await;
     assert_eq!(first, again, "it was seized twice");
+}
+
+#[tokio::test]
+async fn a_cancellation_does_not_deny_a_seizure_of_version_7() {
+    let (_turn, folder) = (take_turn(6880), unpack("a2ceeff6-outboxes"));
+    let _nodes = start_all(&folder, 6880);
+    crate::upgrade::amend(&folder, "powers", "--set issuer_seizes_USD=1");
+    seize_plainly(&folder).await;
+    let answer = folder.run(&format!("cancel --from {ISSUER} --reference COURT"));
+    expect_failure("final-4", "Nothing was paid", || {
+        assert_ne!(answer.code, 0, "{}", answer.output);
+    });
+}
+
+/// Alice pays Bob each of these amounts without an outbox.
+async fn pay_bob_plainly(folder: &Folder, reference: &str, cents: impl IntoIterator<Item = u64>) {
+    let (client, alice) = (folder.client(), folder.wallet(ALICE));
+    for amount in cents {
+        let mut order = client.order(folder.wallet(BOB).id(), Currency::USD, amount).await;
+        order.reference = key(reference);
+        client.submit(alice.sign(&order).unwrap()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_reference_whose_answer_was_not_known_is_not_paid_after_a_loss() {
+    let folder = Folder::new();
+    let (localnet, lose) = network_that_can_accept_a_loss(&folder);
+    pay_bob_plainly(&folder, "RENT", 1..=8).await;
+    let send = format!("send --from {ALICE} --to {BOB} --amount 500 --reference RENT");
+    assert_eq!(folder.run(&send).code, 6);
+    let _localnet = lose(localnet);
+    let before = crate::pay_file::balance(&folder);
+    assert_ne!(folder.run(&send).code, 0);
+    assert_eq!(crate::pay_file::balance(&folder), before);
+}
+
+#[tokio::test]
+async fn a_number_is_not_paid_again_with_other_zeros_whatever_else_has_used_it_first() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    folder.run(&format!("send --from {ALICE} --to {BOB} --amount 60000000 --reference 01"));
+    folder.run(&format!("--json cancel --from {ALICE} --reference 02")).json(0);
+    pay_bob_plainly(&folder, "03", [1]).await;
+    folder.run(&format!("--json send --from {ALICE} --to {BOB} --amount 1 --reference 04")).json(0);
+    pay_bob_plainly(&folder, "05", 1..=8).await;
+    let (mut file, numbers) = ("to,amount,reference,memo\n".to_owned(), 1..=5);
+    for number in numbers.clone() {
+        pay_bob_plainly(&folder, &format!("0{number}"), [6000]).await;
+        file += &format!("@,60,{number},January\n");
+    }
+    let refusal = crate::pay_file::pay(&folder, &file, "--run A --count 5 --total 300");
+    for number in numbers {
+        refusal.assert_fails_with(&format!("{number} may have been paid as 0{number}"));
+    }
+    let other = file.replace(",60,", ",61,").replace("@,61,5,January\n", "");
+    crate::pay_file::pay(&folder, &other, "--run B --count 4 --total 244").json(0);
 }

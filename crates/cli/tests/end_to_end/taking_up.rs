@@ -7,14 +7,14 @@ use crate::feed::{NOTARY, network_that_can_accept_a_loss, pay, refusal, rewind, 
 use crate::harness::{BOB, Folder, eventually};
 use crate::postgres::Postgres;
 
-const CAROL: &str = "localnet/wallets/carol.key";
+pub const CAROL: &str = "localnet/wallets/carol.key";
 /// Takes from the files what a2ceeff6 did not keep.
-const AS_OF_THE_LAST_RELEASE: &str = "python3 -c \"import sqlite3; sqlite3.connect('connector.db').executescript(\
+pub const AS_OF_THE_LAST_RELEASE: &str = "python3 -c \"import sqlite3; sqlite3.connect('connector.db').executescript(\
     'DELETE FROM unproven; DROP TABLE surveyed; DROP TABLE left_out; ALTER TABLE feed DROP returns; \
     ALTER TABLE feed DROP losses; ALTER TABLE feed DROP upgraded_at; UPDATE feed SET steps = 15')\"";
 
 #[track_caller]
-fn wait_for(connector: &Connector, amounts: &[&str]) {
+pub fn wait_for(connector: &Connector, amounts: &[&str]) {
     eventually("the feed has every credit", || {
         let page = connector.call("movements", None).1;
         page["movements"].as_array().is_some_and(|it| amounts_of(it) == amounts)
@@ -38,7 +38,7 @@ fn after_a_credit_to(folder: &Folder, wallet: &str, options: &str) {
     wait_for(&connector, &["1.00"]);
 }
 
-fn with_carol(folder: &Folder, options: &str) -> Connector {
+pub fn with_carol(folder: &Folder, options: &str) -> Connector {
     Connector::start(folder, &format!("--key {BOB} --key {CAROL} --group-key {BOB} {options}"))
 }
 
@@ -142,7 +142,7 @@ fn an_expired_hold_that_is_filed_late_is_released() {
 }
 
 #[track_caller]
-fn wait_for_a_stop_for_carol(folder: &Folder, connector: &Connector) -> u64 {
+pub fn wait_for_a_stop_for_carol(folder: &Folder, connector: &Connector) -> u64 {
     eventually("it has stopped", || {
         connector.call("movements", None).1.to_string().contains("watched/unproven")
     });
@@ -151,7 +151,7 @@ fn wait_for_a_stop_for_carol(folder: &Folder, connector: &Connector) -> u64 {
     listed["complete_from"].as_u64().unwrap()
 }
 
-fn watch_carol(folder: &Folder, connector: &Connector, from: u64) {
+pub fn watch_carol(folder: &Folder, connector: &Connector, from: u64) {
     let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": from });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
 }
@@ -424,36 +424,17 @@ fn an_acknowledged_gap_is_never_filed() {
 }
 
 #[test]
-fn a_rewind_to_before_a_wallet_was_added_files_none_of_its_acknowledged_credits() {
-    let (folder, postgres) = (Folder::new(), Postgres::start());
-    let (_localnet, database) = (folder.localnet(1), format!("--database {}", postgres.url));
-    after_a_credit_to(&folder, CAROL, &database);
-    let connector = with_carol(&folder, &database);
-    wait_for_a_stop(&connector, "watched/unproven");
-    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 200);
-    pay(&folder, CAROL, "7");
-    wait_for(&connector, &["1.00", "7.00"]);
-    drop(connector);
-    // What a rewind leaves if the newest sound bookmark is older than the wallet.
-    postgres.ask(
-        "UPDATE watched SET since = 1; DELETE FROM movements; UPDATE feed SET next_position = 1",
-    );
-    wait_for(&with_carol(&folder, &database), &["1.00", "7.00"]);
-}
-
-#[test]
 fn a_gap_that_an_earlier_release_has_left_stops_the_feed() {
     let folder = Folder::new();
     let _localnet = folder.localnet_with("--private --validators 1");
-    let connector = back_after_a_gap(&folder, "true");
-    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 200);
-    pay(&folder, CAROL, "7");
-    wait_for(&connector, &["1.00", "7.00"]);
-    drop(connector);
+    drop(back_after_a_gap(&folder, "true"));
+    // That release went on unasked.
     shell(
         &folder,
-        "python3 -c \"import sqlite3; sqlite3.connect('connector.db').execute('DROP TABLE booked')\"",
+        "python3 -c \"import sqlite3; sqlite3.connect('connector.db').executescript('DELETE FROM unproven')\"",
     );
+    pay(&folder, CAROL, "7");
+    wait_for(&with_carol(&folder, ""), &["1.00", "7.00"]);
     shell(&folder, &format!("{AS_OF_THE_LAST_RELEASE}; rm localnet/watched-*"));
 
     let (connector, carol) = (with_carol(&folder, "--from 1"), folder.wallet(CAROL).id());

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Digest, Position, WalletId};
 use utoipa::{IntoParams, ToSchema};
@@ -121,7 +122,7 @@ async fn watch(
         feed.watchlist.prove(wallets, since, &feed.payer).await?;
     }
     if let Some(position) = acknowledge {
-        feed.watchlist.acknowledge(Position(position), &feed.payer.client).await?;
+        feed.watchlist.acknowledge(Position(position), &feed.payer).await?;
     }
     Ok(Json(since.into()))
 }
@@ -148,10 +149,12 @@ struct Unproven {
 )]
 async fn unproven(State(feed): State<FeedState>) -> Result<Json<Vec<Unproven>>, Problem> {
     let (all, missing) = (feed.store.unproven().await?, feed.store.missing().await?);
+    let missing = missing.into_iter().map(|it| it.in_present_log(&feed.payer.client));
+    let missing = missing.filter(|it| !it.is_empty()).into_group_map_by(|it| it.wallet);
     let describe = |(wallet, since): (WalletId, Position)| {
-        let stretch = missing.get(&wallet);
-        let complete_from = stretch.map_or(since, |it| it[1].max(since)).0;
-        Unproven { wallet, complete_from, missing_from: stretch.map(|it| it[0].0) }
+        let own = missing.get(&wallet).into_iter().flatten();
+        let complete_from = own.clone().map(|it| it.until).fold(since, Position::max).0;
+        Unproven { wallet, complete_from, missing_from: own.map(|it| it.since.0).min() }
     };
     Ok(Json(all.into_iter().map(describe).collect()))
 }

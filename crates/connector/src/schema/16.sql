@@ -14,22 +14,34 @@ ALTER TABLE feed ADD COLUMN losses BIGINT NOT NULL DEFAULT 0;
 -- How far copies had come in the log, by their own files, when they stopped for a loss.
 CREATE TABLE IF NOT EXISTS trail_ends (position BIGINT PRIMARY KEY, block BYTEA NOT NULL);
 
--- For a wallet in `unproven`: a survey has found that it may have moved in this stretch, which was not filed.
-CREATE TABLE IF NOT EXISTS missing (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL, until BIGINT NOT NULL);
+-- The next three have omissions: a wallet's movements from `since` to before `until`, that are no later than `dated`.
+
+-- For a wallet in `unproven`: a survey has found that it may have moved there.
+CREATE TABLE IF NOT EXISTS missing (
+    wallet TEXT NOT NULL,
+    since BIGINT NOT NULL,
+    until BIGINT NOT NULL,
+    dated BIGINT NOT NULL,
+    PRIMARY KEY (wallet, since, until, dated)
+);
 DELETE FROM missing;
 
--- The stretch that the feed has passed without a wallet of `--unwatch`, until that is back and surveyed.
-CREATE TABLE IF NOT EXISTS left_out (wallet TEXT PRIMARY KEY, since BIGINT NOT NULL, until BIGINT NOT NULL);
+-- The feed has passed these without a wallet of `--unwatch`, which is not yet back and surveyed.
+CREATE TABLE IF NOT EXISTS left_out (
+    wallet TEXT NOT NULL,
+    since BIGINT NOT NULL,
+    until BIGINT NOT NULL,
+    dated BIGINT NOT NULL,
+    PRIMARY KEY (wallet, since, until, dated)
+);
 
--- The bank has booked the wallet's movements from `since` to before `until` in another way. That counts in
--- a log that has this block at this position.
+-- The bank has booked these in another way.
 CREATE TABLE IF NOT EXISTS booked (
     wallet TEXT NOT NULL,
     since BIGINT NOT NULL,
-    position BIGINT NOT NULL,
-    block BYTEA NOT NULL,
     until BIGINT NOT NULL,
-    PRIMARY KEY (wallet, since, position, block)
+    dated BIGINT NOT NULL,
+    PRIMARY KEY (wallet, since, dated)
 );
 
 -- An earlier release has filed the positions before this one.
