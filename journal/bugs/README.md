@@ -714,6 +714,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [recount-1: a part settlement passed the check of zeros](recount-1-a-part-settlement-passed-the-check-of-zeros.md)
 - [recount-2: a fee was the main leg of a conversion](recount-2-a-fee-was-the-main-leg-of-a-conversion.md)
 - [recount-3: a credit in pesos stops the repeat of `wallet open`](recount-3-a-credit-stops-the-repeat-of-wallet-open.md): **open**
+- [snail-1: a laggard passed a newcomer's declaration on, and payments stopped](snail-1-a-laggard-passes-a-declaration-on.md)
 
 ## `pay-file`
 

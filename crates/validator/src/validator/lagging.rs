@@ -62,11 +62,15 @@ impl Validator {
             && !self.frontier.has_seen(now, Ending::Reached)
     }
 
-    /// C13: whether a handover would have to wait for a peer that lags, while nothing is paid.
+    /// C13: whether a handover would have to wait for a member that lags, while nothing is paid.
     pub(super) fn would_handover_wait(&self) -> bool {
         let (mut keeping_up, mut needs_laggard) = (self.votes.voters(self.now.uptime), false);
         keeping_up.insert(self.me);
-        for laggard in self.frontier.laggards(self.now.uptime).iter() {
+        let mut laggards = self.frontier.laggards(self.now.uptime);
+        if Frontier::is_long(self.chain.execution_lag()) {
+            laggards.insert(self.me);
+        }
+        for laggard in laggards.iter() {
             needs_laggard |= keeping_up.remove(laggard);
         }
         needs_laggard && keeping_up.len() < self.committee.quorum()

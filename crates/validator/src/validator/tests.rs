@@ -265,3 +265,21 @@ fn c13_a_laggard_must_catch_up_before_seals_are_too_late_for_the_archive() {
     });
     assert_eq!(is_awaited, [false, true]);
 }
+
+#[test]
+fn c13_a_laggard_counts_itself_when_it_is_asked_to_pass_a_declaration_on() {
+    let network = TestNetwork::new(4);
+    let mut samples = include_str!("../../../../samples/0.1/messages.txt").lines();
+    let vote = hex::decode(samples.find_map(|it| it.strip_prefix("vote ")).unwrap()).unwrap();
+    let holds_back = [(0, 2), (60, 2), (60, 3)].map(|(lag_s, voting_peers)| {
+        let first = network.block(network.committee.root(), START, &[]);
+        let last = network.block(first.reference(), START + Duration::from_secs(lag_s), &[]);
+        let commits = vec![network.commit(&[first, last])];
+        let mut validator = start(0, Restored { commits, ..Restored::default() });
+        for peer in 1..=voting_peers {
+            hear(&mut validator, peer, tidewater_protocol::codec::decode(&vote).unwrap());
+        }
+        validator.would_handover_wait()
+    });
+    assert_eq!(holds_back, [false, true, false]);
+}

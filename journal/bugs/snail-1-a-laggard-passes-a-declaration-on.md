@@ -1,0 +1,13 @@
+# snail-1: a laggard passed a newcomer's declaration on, and payments stopped
+
+A test of [long lags](../a-lag-without-a-wall.md) from outside found it.
+
+**How it showed.** One of four members had lost its machine, and moved to a clean one while a survivor lagged by half a minute. The epoch ended, and no receipt came for over 10 s. a2ceeff6 stops there too, but C13 was to prevent it.
+
+**Cause.** Each member counted as laggards only the peers that had asked it how far it had executed, and so never itself. A guest sends its declaration to every member. Those that kept up held it back, and the laggard put it in a batch.
+
+**Fix.** A member that lags counts itself. The tests of C13 had changed only a member's own keys, whose declaration nobody else passes on.
+
+**Test.** `c13_a_laggard_counts_itself_when_it_is_asked_to_pass_a_declaration_on`.
+
+**Cost.** None beyond C13's: the newcomer is seated once the laggard has caught up.
