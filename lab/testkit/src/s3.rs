@@ -65,6 +65,19 @@ impl S3Server {
     pub fn signal(&self, signal: &str) {
         let command = format!("kill -{signal} {}", self.id());
         assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
+        // Each thread stops only when it next runs, and on a busy machine another can answer before.
+        while signal == "STOP" && self.has_running_thread() {
+            std::thread::yield_now();
+        }
+    }
+
+    fn has_running_thread(&self) -> bool {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.id())).into_iter().flatten();
+        let status = |it: std::fs::DirEntry| std::fs::read_to_string(it.path().join("status")).ok();
+        threads
+            .flatten()
+            .filter_map(status)
+            .any(|it| !it.contains("(stopped)") && !it.contains("(zombie)"))
     }
 
     fn create_bucket(&self) -> bool {
