@@ -99,3 +99,9 @@ The hundredth host's check ran out of time, so its bank is not counted. These we
 - A handover that comes during the load waits for it.
 - Peers dial a member that was down once a second, so a link may come up that much later. Dialling more often would cost every host CPU while a third is down.
 - The load's profile is flat. It was not timed with more than 4 million accounts.
+
+## What a test from outside found
+
+About 420 starts, most of them interrupted, with damaged segments, lists and state, torn writes and the folders of three releases, broke no promise. Its ledgers were small.
+**It found the simulator's start too kind.** A member that its peers must dial first voted after 0.21 to 0.91 s, since they back off to a second between tries, where the model has about 0.25 s. The model also overlaps loading with opening, and reads blocks that were set aside for free.
+So `needed-rolling` is easier than it was with the assumed 3 s, and easier than real starts. Take the figures on hosts, and not its p99, until the model has that delay.

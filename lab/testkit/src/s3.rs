@@ -72,8 +72,8 @@ impl S3Server {
     }
 
     fn has_running_thread(&self) -> bool {
-        let threads = std::fs::read_dir(format!("/proc/{}/task", self.id())).into_iter().flatten();
-        let status = |it: std::fs::DirEntry| std::fs::read_to_string(it.path().join("status")).ok();
+        let threads = fs::read_dir(format!("/proc/{}/task", self.id())).into_iter().flatten();
+        let status = |it: fs::DirEntry| fs::read_to_string(it.path().join("status")).ok();
         threads
             .flatten()
             .filter_map(status)
