@@ -1,6 +1,6 @@
 # A needed member does its past on spare time
 
-**Among 31 this ends the collapses. Among 100 one case [still collapses](#what-is-left).**
+**Among 31 this ends the collapses. Among 100 a swamped member [no longer fetches into its own queue](#fetching-into-its-own-queue), but its old pushes [still stop the simulated committee](#what-is-left).**
 
 ## The problem
 
@@ -69,15 +69,58 @@ Both carried all of it, and kept every promise. The ranges overlap, since one ol
 - Sockets of 0.8 MiB in place of 2 changed nothing that we could tell.
 - We did not build a fixed gain of a tenth, as the trial had. A needed member with idle cores would take ten minutes for a minute of lag.
 
+## Fetching into its own queue
+
+Among 100, `needed-swamped` carried 19,000 a second at a p99 of 31 s, with 14.6 s without a receipt, and fetched 9.3 times what was missing:
+
+    tidewater-lab sim --validators 100 --seeds 917 --weight 64 --situation needed-swamped
+
+We traced its first seconds at weight 128, and harsher faults among 13 and 31. There were four faults:
+
+1. **A timeout freed the budget, although the answer was still coming.** The member made 4,485 requests in 8 s, and read no answer. Pacing limits the date of what is asked for, and not how often.
+2. **The answers hid the queue.** Lateness needs recent pushes of half of the authors. Behind the answers too few came, so the wait read zero.
+3. **The load did not seem heavy.** Blocks that a member learns of late do not count towards its rate, and a stall lowers that. One member was never paced in 35 s, with waits of up to 6 s.
+4. **Its own clients lifted the pacing** until its executor was 3 s behind its own chain, which was itself up to 18 s late.
+
+The quick case has 13 validators at 150,000 a second. One loses 72% of its CPU, and 55% of the rest until a third are killed at 14 s. Cells give the p99 in seconds from the crash on, for seeds 821, 822 and 823.
+**That host is at its limit even after the crash, so any change to a run's course can double the figure.**
+
+| | p99 | thousands a second |
+|---|--:|--:|
+| before | 32.5; 18.3; 16.7 | 16; 40; 63 |
+| the draft, with all of the following | 5.8; 17.4; 10.7 | 141; 80; 90 |
+| overdue answers do not count against the budget | 10.2; 17.4; 10.7 | 104; 80; 90 |
+| a jammed member goes on asking | 12.1; 13.4; 13.0 | 103; 85; 71 |
+| a jam is no lateness | 5.8; 17.4; 19.2 | 141; 80; 67 |
+| missing pushes are no lateness | 37.4; 11.2; 12.5 | 37; 97; 82 |
+| its own clients lift the pacing | 12.1; 23.8; 16.3 | 95; 46; 44 |
+| a long wait is no heavy load | 10.1; 13.8; 10.5 | 127; 86; 109 |
+| a lower rate ends the pacing | 5.8; 17.4; 10.7 | 141; 80; 90 |
+| a wait of a horizon is no reason to lag | 5.8; 11.8; 10.4 | 141; 78; 109 |
+| **as it stands** | 8.9; **22.6**; 15.6 | 121; 61; 61 |
+
+Only the rule on its own clients gains in every seed. The last three of the changes show no gain, and we keep them for what the traces showed. The budget alone took seed 821 from 32.5 to 13.2 s.
+The final rules are narrower than the draft. They go by late pushes and not by the whole wait, so that a slow disk under a light load puts nothing off. And they count only missing pushes that are fresh and from live authors. That may have cost a part of the gain.
+
+| other cases, one seed each | before | after |
+|---|--:|--:|
+| the test among 13, at 130,000 a second (the draft): copies fetched; p99 from 5 s after the crash | 2.6; 11.9 | 1.3; 2.5 |
+| 31, with losses of 55% and 72%: thousands a second; p99 | 32; 14.5 | 75; 10.3 |
+| 100, with the usual losses and the crash at 10 s (the draft): the same | 83; 7.5 | 97; **8.1** |
+| there, requests until the crash | about 4,800 | 620 |
+| there, with sockets of 400 KiB in place of 2 MiB | | 143; 2.8 |
+
+**So among 100 the repeated fetches are gone, but the p99 is no better. What the sockets hold decides it.** We had dismissed that from runs among 31, where they hold a third as much in all.
+
+Adding the lateness of pushes to the fetch timeout cut the copies from 2.0 to 1.3 among 31. It gained no time, alone or with the rest, so we left it out.
+
+It costs a member that was paused under a light load some seconds of its catch-up, since that now begins paced. Answers that are lost on a living link can hold a member's fetches up for 10 s, if over f peers owe them. We timed neither.
+
 ## What is left
 
-- **Among 100, swamped still collapses, and P6 breaks.** In the one run, all of this carried 19,000 a second at a p99 of 31 s, with 14.6 s without a receipt. The rules before had 26,000 at 18 s in that seed, with other victims.
-
-      tidewater-lab sim --validators 100 --seeds 917 --weight 64 --situation needed-swamped
-
-  After the crash the swamped member spent five times as much on its repair lane as on pushes, and executed nothing. The run fetched 9.3 times what was missing. We did not trace it, and have two guesses:
-  - The stall lowers the rate below a *heavy load*. That ends the pacing, and fetching at full speed then keeps the stall going. If so, a past that is put off should stay so until the wait has fallen, whatever the load.
-  - Its fetches time out in its own queue, and are asked again and hedged (D13). If so, a member without spare time should not ask again.
+- **Among 100, swamped is still open ([swamped-1](bugs/swamped-1-old-pushes-before-fresh-ones.md)).** The member must read its old pushes before any fresh one. We have no finished run of the full case with the changes above.
+  In a part of one, pushes were 18 s late shortly before the crash, so we expect that it still breaks P6.
+- In one trace, a needed member with next to no spare time did its past in bursts. The speed jumps to the chain's as soon as the wait is bearable, and the answers come a trip later. A lower first speed is untried.
 - **The crash still stops receipts for 1.6 to 3.7 s** in these cases, and that is the p99. A swamped survivor learns that it is needed over a second late, and in one trace then had 100 MB to check.
 - A needed member whose wait stays over 31 ms never catches up under that load. It serves no clients meanwhile ([stepping-1](bugs/stepping-1-a-slow-member-turns-clients-away.md)).
 - A slow member that nobody needs now lags until it joins from a checkpoint (E14), where it used to stay 20 s behind.

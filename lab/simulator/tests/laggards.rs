@@ -2,10 +2,24 @@
 
 use tidewater_scenario::FaultPlan;
 use tidewater_simulator::{Run, Scenario, Situation, simulate};
+use tidewater_testkit::expect_failure;
 
 fn among_thirteen(name: &str) -> Scenario {
     let mut scenario = Situation::named(name).unwrap().weighted_scenario(13, 0, 256);
     scenario.workload.rate_per_s = 130_000.0;
+    scenario
+}
+
+/// The host loses the first of these percentages for good, and the second of the rest until the crash
+/// at 14 s. Among 100 the votes take more of its time, so a milder fault does the same there.
+fn starved_further(mut scenario: Scenario, [lasting, early]: [u32; 2], seconds: f64) -> Scenario {
+    let faults = format!(
+        "[[fault]]\nat_s = 0\nkind = 'slow-cpu'\nwho = 'others:1'\namount = {lasting}
+        [[fault]]\nat_s = 0.1\nfor_s = 14\nkind = 'slow-cpu'\nwho = 'others:1'\namount = {early}
+        [[fault]]\nat_s = 14\nkind = 'crash'\nwho = 'random:f'"
+    );
+    scenario.faults = FaultPlan::parse_for(&faults, scenario.validators).unwrap();
+    (scenario.workload.warm_up_s, scenario.workload.seconds) = (14.0, seconds);
     scenario
 }
 
@@ -35,4 +49,23 @@ fn d22_a_third_that_only_seems_to_take_part_is_no_worse_than_dead() {
     scenario.faults.faults.pop();
     scenario.faults.faults.extend(FaultPlan::parse_for(hidden, 13).unwrap().faults);
     assert_no_collapse(&scenario);
+}
+
+#[test]
+fn d13_a_survivor_whose_fetches_time_out_in_its_own_queue_does_not_fetch_its_past_many_times() {
+    let scenario = starved_further(among_thirteen("needed-swamped"), [72, 55], 30.0);
+    let run = simulate(&scenario, None);
+    assert_eq!(run.violations, []);
+    let (copies, p99_s) = (run.fetched_over_missing(), run.wait_s(0.99, run.sent_in(19.0..30.0)));
+    assert!(copies < Some(2.0) && p99_s < 8.0, "{copies:?} copies, with a p99 of {p99_s} s");
+}
+
+#[test]
+fn what_has_queued_for_a_swamped_survivor_holds_no_payment_up_for_long() {
+    let scenario = Situation::named("needed-swamped").unwrap().weighted_scenario(22, 0, 256);
+    let run = simulate(&starved_further(scenario, [55, 85], 17.0), None);
+    let p99_s = run.wait_s(0.99, run.sent_in(14.0..17.0));
+    expect_failure("swamped-1", "payments waited", || {
+        assert!(p99_s < 3.0, "payments waited for {p99_s} s");
+    });
 }

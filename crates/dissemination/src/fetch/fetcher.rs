@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{BatchDigest, BatchHeader, SignerSet, Timestamp, Uptime, ValidatorIndex};
 
+use super::overdue::Overdue;
 use super::pushes::Pushes;
 use super::sources::{Choice, Sources};
 use super::{MAX_ASKED, Ordered};
@@ -63,6 +64,7 @@ pub(crate) struct Fetcher {
     ready: BTreeMap<Rank, BatchDigest>,
     asked: BTreeMap<BatchDigest, Vec<Asked>>,
     sources: Sources,
+    overdue: Overdue,
     pushes: Pushes,
     wants_made: u64,
     ask_at: Uptime,
@@ -77,6 +79,7 @@ impl Fetcher {
             ready: BTreeMap::new(),
             asked: BTreeMap::new(),
             sources: Sources::new(limits),
+            overdue: Overdue::default(),
             pushes: Pushes::new(limits.size),
             wants_made: 0,
             ask_at: Uptime(0),
@@ -152,14 +155,30 @@ impl Fetcher {
         peer: ValidatorIndex,
         digest: &BatchDigest,
     ) {
+        self.overdue.answered(peer, digest);
         self.sources.delivered(now, presence, peer, self.when_asked_of(peer, digest));
     }
 
     pub fn lacking(&mut self, now: Uptime, peer: ValidatorIndex, digest: &BatchDigest) {
+        self.overdue.answered(peer, digest);
         if self.when_asked_of(peer, digest).is_some() {
             self.sources.picker.failed(now, peer);
             self.ask_another(digest, |asked| asked == peer);
         }
+    }
+
+    /// Whether more peers owe overdue answers than could be faulty. Then the queue is probably our own.
+    pub fn is_jammed(&self) -> bool {
+        self.overdue.honest_bytes() > 0
+    }
+
+    /// See [`Pushes::are_stuck`].
+    pub fn are_pushes_stuck(&self, now: Uptime, limits: &Limits) -> bool {
+        self.pushes.are_stuck(now, limits)
+    }
+
+    pub fn connected(&mut self, peer: ValidatorIndex) {
+        self.overdue.connected(peer);
     }
 
     /// Stops waiting for this peer, whose answers may have been lost.
@@ -179,7 +198,7 @@ impl Fetcher {
 
     /// Asks for batches that are dated `until` at most, or for none (D22).
     pub fn advance(&mut self, step: &mut Step, presence: &Presence, until: Option<Timestamp>) {
-        self.end_graces(step);
+        self.end_graces(step, presence);
         if self.watch_at <= step.now {
             self.watch_at = step.now + WATCH_INTERVAL;
             self.give_up_on_stalls(step, presence);
@@ -196,7 +215,7 @@ impl Fetcher {
         next.is_some_and(|digest| self.wants[digest].batch.header.not_before <= until)
     }
 
-    fn end_graces(&mut self, step: &Step) {
+    fn end_graces(&mut self, step: &Step, presence: &Presence) {
         while let Some(&(due_at, digest)) = self.waiting.first()
             && due_at <= step.now
         {
@@ -211,6 +230,9 @@ impl Fetcher {
             self.ready.insert(want.rank, digest);
             if let Some(author) = step.limits.author_of(header) {
                 self.pushes.waited_in_vain(author);
+                if !want.is_backlog && presence.is_live(step.now, author) {
+                    self.pushes.missed(step.now, author);
+                }
             }
         }
     }
@@ -225,9 +247,14 @@ impl Fetcher {
         }
         if !stalled.is_empty() {
             for digest in self.asked.keys().copied().collect::<Vec<_>>() {
+                let size_bytes = self.wants[&digest].batch.header.size_bytes.into();
+                for asked in self.asked[&digest].iter().filter(|it| stalled.contains(it.peer)) {
+                    self.overdue.insert(asked.peer, digest, asked.asked_at, size_bytes);
+                }
                 self.ask_another(&digest, |peer| stalled.contains(peer));
             }
         }
+        self.overdue.review(step.now, (step.limits.size - 1) / 3);
     }
 
     fn ask(&mut self, step: &mut Step, presence: &Presence, until: Timestamp) {
@@ -235,7 +262,7 @@ impl Fetcher {
         // Once there is one for each peer, all sources are probably busy.
         let mut passed_over = Vec::new();
         let mut hedged = self.asked.values().filter(|asked| asked.len() > 1).count();
-        while self.sources.asked_bytes() < step.limits.fetch_bytes()
+        while self.sources.asked_bytes() + self.overdue.honest_bytes() < step.limits.fetch_bytes()
             && self.asked.len() < MAX_ASKED
             && passed_over.len() < step.limits.size
             && self.is_next_due(until)

@@ -1,6 +1,7 @@
 //! Getting the certified batches that never reached us, and giving others theirs.
 
 mod fetcher;
+mod overdue;
 mod pushes;
 mod server;
 mod sources;
@@ -28,6 +29,9 @@ impl Ordered {
 
 /// An older batch is part of a backlog: only a validator that has been away still lacks it.
 pub(crate) const BACKLOG_AFTER: Duration = Duration::from_secs(3);
+
+/// By now the asker has turned to someone else.
+const STALE_AFTER: Duration = Duration::from_secs(10);
 
 /// A fetcher waits for at most this many batches at once.
 const MAX_ASKED: usize = 2_048;

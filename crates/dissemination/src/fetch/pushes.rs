@@ -25,6 +25,8 @@ struct Author {
     reached: Timestamp,
     /// Whether we have waited in vain for a batch of its, and it has pushed nothing since.
     is_withholding: bool,
+    /// When that last was, with a push that should have reached us.
+    missed_at: Option<Uptime>,
     /// When we last had waited a whole [`BACKLOG_GAP`] for it, while its older batches came.
     late_at: Uptime,
     /// When a push of its last came that was committed already.
@@ -42,7 +44,8 @@ impl Pushes {
 
     pub fn pushed(&mut self, now: Uptime, author: ValidatorIndex, reached: Timestamp) {
         let author = &mut self.authors[author.as_usize()];
-        *author = Author { pushed_at: now, reached, is_withholding: false, ..*author };
+        *author =
+            Author { pushed_at: now, reached, is_withholding: false, missed_at: None, ..*author };
     }
 
     pub fn pushed_after_commit(&mut self, now: Uptime, author: ValidatorIndex) {
@@ -56,8 +59,19 @@ impl Pushes {
         2 * pushing.clone().filter(|it| it.ordered_at == it.pushed_at).count() > pushing.count()
     }
 
+    /// Whether the pushes of most authors have lately failed to come at all.
+    pub fn are_stuck(&self, now: Uptime, limits: &Limits) -> bool {
+        let missed = self.authors.iter().filter_map(|it| it.missed_at);
+        2 * missed.filter(|&at| now < at + limits.horizon).count() > self.authors.len()
+    }
+
     pub fn waited_in_vain(&mut self, author: ValidatorIndex) {
         self.authors[author.as_usize()].is_withholding = true;
+    }
+
+    /// Notes that a live author's push of a fresh batch has not come.
+    pub fn missed(&mut self, now: Uptime, author: ValidatorIndex) {
+        self.authors[author.as_usize()].missed_at = Some(now);
     }
 
     /// Whether it has pushed us a batch that is dated no earlier than this one.

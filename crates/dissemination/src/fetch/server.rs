@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{Batch, BatchDigest, BatchHeader, RateLimiter, Uptime, ValidatorIndex};
 
+use super::STALE_AFTER;
 use crate::Action;
 use crate::action::Step;
 use crate::holdings::Holdings;
@@ -20,9 +21,6 @@ use crate::queue::FairQueue;
 const BURST: Duration = Duration::from_millis(100);
 /// A limit for all peers together would let one whose reads are slow use it up.
 const MAX_READS_PER_PEER: usize = 2;
-
-/// By now the asker has turned to someone else.
-const STALE_AFTER: Duration = Duration::from_secs(10);
 
 struct Request {
     peer: ValidatorIndex,
