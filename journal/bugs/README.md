@@ -243,6 +243,8 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md): **open**
 - [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md)
 - [swamped-1: a swamped survivor reads old pushes before fresh ones](swamped-1-old-pushes-before-fresh-ones.md): **open**
+- [squall-1: an idle network paces a laggard](squall-1-an-idle-network-paces-a-laggard.md): **open**
+- [squall-2: a slow disk and a crash stop all payments](squall-2-a-slow-disk-and-a-crash.md): **open**
 - [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md): **open**
 - [brink-1: with f down, one slow member stopped every confirmed read](brink-1-slow-member-stops-reads-and-references.md)
 - [brink-2, quorum-2: a clock that steps 0.8 s ahead cuts the network to a quarter](brink-2-a-small-clock-step-throttles-the-network.md)

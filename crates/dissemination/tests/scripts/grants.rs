@@ -563,7 +563,9 @@ fn d22_a_slow_member_puts_execution_off_while_batches_wait_under_a_heavy_load() 
     cluster.input(0, |machine, _, _| machine.set_execution_awaited(true));
     assert_eq!(delay_after(&mut cluster, 1_000, 2), None, "it must catch up to declare");
     cluster.input(0, |machine, _, _| machine.set_execution_awaited(false));
-    assert!(delay_after(&mut cluster, 1_000, 10) > Some(ms(1_000)));
+    // The executor stands still for a second, so only the date's own speed moves it.
+    let delays = (1_000..2_000).step_by(100).map(|lag_ms| delay_after(&mut cluster, lag_ms, 1));
+    assert!(delays.last().flatten() > Some(ms(1_800)));
     assert!(cluster.input(0, |machine, _, _| machine.turns_clients_away()));
     assert!(delay_after(&mut cluster, 1_000, 10) < Some(ms(2_000)), "it follows the executor");
     assert!(delay_after(&mut cluster, 20_000, 2) > Some(ms(18_000)));

@@ -236,6 +236,14 @@ impl Cluster {
         self.settle();
     }
 
+    /// Ends the writes that wait at a stuck disk. Those that follow from that wait again.
+    pub fn sync(&mut self, at: u16) {
+        let node = &mut self.nodes[usize::from(at)];
+        let digests: Vec<_> = node.unsynced.iter().map(Batch::digest).collect();
+        node.stored.extend(node.unsynced.drain(..).map(|batch| (batch.digest(), batch)));
+        self.input(at, |machine, now, out| machine.on_stored(now, &digests, out));
+    }
+
     /// Runs the oldest waiting job, and returns whose bulk it was.
     pub fn run_one_job(&mut self) -> Option<ValidatorIndex> {
         let (at, job) =

@@ -1,0 +1,33 @@
+//! A quorum needs a member whose syncs are slow (P6, L5).
+
+use std::time::Duration;
+
+use tidewater_scenario::{FaultPlan, Workload};
+use tidewater_simulator::{Scenario, simulate};
+use tidewater_testkit::expect_failure;
+
+const LOAD_S: u64 = 40;
+const SLOW_DISK: &str = "[[fault]]\nkind = 'slow-disk'\nwho = [1]\nat_s = 2\namount = 2000\n";
+const CRASH: &str = "[[fault]]\nkind = 'crash'\nwho = [3]\nat_s = 10\n";
+
+/// The longest time without a receipt. The run's own figure excuses a slow disk.
+fn gap(faults: &[&str]) -> Duration {
+    let faults = FaultPlan::parse_for(&faults.concat(), 4).unwrap();
+    let mut scenario = Scenario::calm(4, 0).with_faults_as_they_fall(faults);
+    scenario.workload = Workload::new(5.0, LOAD_S as f64, 64, 0);
+    let run = simulate(&scenario, None);
+    assert_eq!(run.violations, []);
+    let acks = run.submissions.iter().filter(|it| it.position().is_some());
+    let mut times = Vec::from_iter(acks.map(|it| it.ended_at));
+    times.extend([run.origin, run.origin + Duration::from_secs(LOAD_S)]);
+    times.sort();
+    times.windows(2).map(|it| it[1].since(it[0])).max().unwrap()
+}
+
+#[test]
+fn p6_receipts_go_on_with_one_slow_disk_and_one_crash() {
+    let limit = Duration::from_secs(10);
+    assert!(gap(&[SLOW_DISK]) < limit && gap(&[CRASH]) < limit, "each alone is borne");
+    let gap = gap(&[SLOW_DISK, CRASH]);
+    expect_failure("squall-2", "no receipt", || assert!(gap < limit, "no receipt for {gap:?}"));
+}
