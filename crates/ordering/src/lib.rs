@@ -62,7 +62,8 @@ pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
 pub use roll_call::LONGEST_LEASE;
 pub use safety::{
-    Anchor, Bypass, Ground, Held, Mark, MarkEntry, Past, Pledge, Rules, Trail, Unsafe, VotingRecord,
+    Anchor, Ballot, Bypass, Ground, Held, Mark, MarkEntry, Past, Pledge, Rules, Trail, Unsafe,
+    VotingRecord,
 };
 pub use succession::LONGEST_LEAVING;
 pub use sync_info::{Reach, SyncInfo};

@@ -137,8 +137,8 @@ impl View {
             && (parent.marks_loss() || (is_accepted && !self.is_loss_refuted()))
     }
 
-    /// What a candidate must extend, if its highest block is `certified`. That is this very block, unless f+1
-    /// have voted to pass over it before the loss (S15). Its orders may then have been called expired.
+    /// What a candidate must extend, if its highest block is `certified`. That is this very block, unless a quorum
+    /// has passed over it in one round (S15). It was then never final, and its orders may have been called expired.
     pub fn parent_of_candidate(&self, certified: Vote, chain: &Chain) -> Option<Vote> {
         if certified.marks_loss() || !self.is_loss_block_due(&certified) {
             return Some(certified);
@@ -146,14 +146,16 @@ impl View {
         let (Acceptances { own, claims, .. }, committee) = (&self.acceptances, &self.committee);
         let mut kept = certified;
         while kept.block.height > self.proven_height() {
-            let passes_over = |trail: &Trail| {
-                trail.passes_over(kept.block.rank(), committee.epoch(), committee.root_timestamp())
-            };
-            let own = own.as_ref().is_some_and(|it| passes_over(&it.trail));
-            let count = claims.values().filter(|it| passes_over(it)).count() + usize::from(own);
-            if count < committee.one_honest() {
+            let (rank, began_at) = (kept.block.rank(), committee.root_timestamp());
+            let rounds_of = |it: &Trail| it.rounds_passing_over(rank, committee.epoch(), began_at);
+            let own = own.as_ref().map(|it| rounds_of(&it.trail)).unwrap_or_default();
+            let mut counts = BTreeMap::<_, usize>::new();
+            for round in claims.values().flat_map(rounds_of).chain(own.iter().copied()) {
+                *counts.entry(round).or_default() += 1;
+            }
+            if counts.values().all(|&it| it < committee.quorum()) {
                 // A restart skips the roll call, and the others who have passed over it may be yet to answer.
-                return (!own || self.acceptances.has_heard_all()).then_some(kept);
+                return (own.is_empty() || self.acceptances.has_heard_all()).then_some(kept);
             }
             let parent = parent_of(chain.get((kept.block.height, kept.block.digest))?);
             let is_root = parent.0 == committee.root().height;

@@ -166,6 +166,7 @@ impl Marks {
         if !self.may_accept_loss(network) {
             return Err(io::Error::other("it still has its mark"));
         }
+        self.time.drop_ballot();
         self.left_out
             .write(&LeftOut { trail: Some((network, self.time.get(network))), ..left_out.clone() })
     }
@@ -191,12 +192,21 @@ impl Marks {
         Ok(())
     }
 
+    /// Notes that a pledge is synced.
+    pub(crate) fn on_pledge(&mut self, network: NetworkId, epoch: Epoch, pledge: Pledge) {
+        if pledge.is_ordinary_vote() {
+            self.on_ordinary_vote(network, epoch, pledge);
+        } else if let Pledge::CommitVote(_) = pledge {
+            self.time.note_commit_vote(network, epoch, pledge);
+        }
+    }
+
     /// Notes that a vote for an ordinary block is synced. An acceptance can outlast its epoch, and only
     /// such a vote shows that it has ended (S16).
     ///
     /// An earlier release's record names no network, so the others' marks must be beyond that too.
-    pub(crate) fn on_ordinary_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Pledge) {
-        self.time.note(network, epoch, vote);
+    fn on_ordinary_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Pledge) {
+        self.time.note_vote(network, epoch, vote);
         if self.voted_in.replace(epoch) != Some(epoch)
             && let Ok(Some(record)) = self.left_out.read()
             && record.epoch < epoch

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use tidewater_ordering::{Pledge, Trail};
+use tidewater_ordering::{Ballot, Pledge, Trail};
 use tidewater_protocol::{Digest, Epoch, NetworkId, Timestamp, codec};
 
 const FILE: &str = "signer.time";
@@ -21,6 +21,7 @@ type Record = (NetworkId, Trail);
 pub(crate) struct TimeFile {
     path: PathBuf,
     record: Option<Record>,
+    ballot: Ballot,
     /// The vote that this process has last written it for.
     written: Option<(NetworkId, Epoch, Timestamp)>,
 }
@@ -31,7 +32,7 @@ impl TimeFile {
         let read = |bytes: Vec<u8>| <(Record, Digest)>::deserialize(&mut &bytes[..]).ok();
         let found = fs::read(&path).ok().and_then(read);
         let record = found.filter(|(it, sum)| *sum == Digest::of(FILE, it)).map(|(it, _)| it);
-        Self { path, record, written: None }
+        Self { path, record, ballot: Ballot::default(), written: None }
     }
 
     pub(crate) fn get(&self, network: NetworkId) -> Trail {
@@ -39,18 +40,34 @@ impl TimeFile {
         own.map(|(_, trail)| trail.clone()).unwrap_or_default()
     }
 
-    fn trail_in(&mut self, network: NetworkId) -> &mut Trail {
-        self.record.take_if(|(it, _)| *it != network);
-        &mut self.record.get_or_insert_with(|| (network, Trail::default())).1
+    fn trail_in(&mut self, network: NetworkId) -> (&mut Trail, &mut Ballot) {
+        if self.record.take_if(|(it, _)| *it != network).is_some() {
+            self.drop_ballot();
+        }
+        (&mut self.record.get_or_insert_with(|| (network, Trail::default())).1, &mut self.ballot)
+    }
+
+    /// After a loss, its round may come again with other blocks.
+    pub(crate) fn drop_ballot(&mut self) {
+        self.ballot = Ballot::default();
     }
 
     /// Takes a vote for an ordinary block.
-    pub(crate) fn note(&mut self, network: NetworkId, epoch: Epoch, vote: Pledge) {
-        let trail = self.trail_in(network);
-        let (is_in_election, time) = (trail.note(epoch, vote), trail.voted_until);
+    pub(crate) fn note_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Pledge) {
+        let (trail, ballot) = self.trail_in(network);
+        trail.note(ballot, epoch, vote);
+        let time = trail.voted_until;
         let is_near = |(it, of, at)| (it, of) == (network, epoch) && time.since(at) < STEP;
-        if is_in_election || !self.written.is_some_and(is_near) {
+        if !self.written.is_some_and(is_near) {
             self.written = Some((network, epoch, time));
+            self.write();
+        }
+    }
+
+    pub(crate) fn note_commit_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Pledge) {
+        if let Some((_, trail)) = self.record.as_mut().filter(|(it, _)| *it == network)
+            && trail.note(&mut self.ballot, epoch, vote)
+        {
             self.write();
         }
     }
@@ -58,7 +75,7 @@ impl TimeFile {
     /// Takes the time of a vote that only the mark may have kept.
     pub(crate) fn raise(&mut self, network: NetworkId, time: Timestamp) {
         if time > self.get(network).voted_until {
-            self.trail_in(network).voted_until = time;
+            self.trail_in(network).0.voted_until = time;
             self.write();
         }
     }

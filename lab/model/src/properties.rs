@@ -1,8 +1,8 @@
 //! What must hold in every state, and what the search must come upon in some.
 
 use stateright::{Expectation, Property};
-use tidewater_ordering::{Ground, Pledge, Timeout, Trail};
-use tidewater_protocol::{Epoch, Timestamp};
+use tidewater_ordering::{Ballot, Ground, Pledge, Timeout, Trail};
+use tidewater_protocol::{CommitVote, Epoch, Timestamp};
 
 use crate::block::Block;
 use crate::world::{Validator, World};
@@ -19,24 +19,17 @@ pub fn all() -> Vec<Property<Search>> {
         Property::always("nobody votes twice for one rank", |_, world: &World| {
             !world.honest.iter().any(has_voted_twice)
         }),
-        // S15. No traitor's word is needed for the first, and liars are too few to break the second.
-        Property::always(
-            "f+1 have passed over each block that a final one replaces",
-            |search, world| {
-                !is_plain(search)
-                    || !holds_for_final(search, world, |last, certified| {
-                        let is_replaced =
-                            |it: &&Block| it.round() < last.round() && !last.extends(**it);
-                        certified
-                            .iter()
-                            .filter(is_replaced)
-                            .any(|&it| count_passing_over(world, it) < 2)
-                    })
-            },
-        ),
-        Property::always("nobody passes over a block that has its own commit", |search, world| {
-            !is_plain(search)
-                || !holds_for_final(search, world, |last, _| count_passing_over(world, last) > 0)
+        // S15. Those who pass over a block in one round also make a block of it final.
+        Property::always("no quorum passes over what a final block extends", |search, world| {
+            !holds_for_final(search, world, |last, certified| {
+                let mut kept = certified.iter().filter(|&&it| last.extends(it));
+                is_plain(search) && kept.any(|&it| is_passed_over(world, it, last))
+            })
+        }),
+        Property::sometimes("a quorum passes over a certified block", |search, world| {
+            holds_for_final(search, world, |last, certified| {
+                certified.iter().any(|&it| is_passed_over(world, it, last))
+            })
         }),
         Property::sometimes("commit after a handover", |search, world| {
             holds_for_final(search, world, |last, _| {
@@ -90,20 +83,25 @@ fn is_plain(Search(bounds): &Search) -> bool {
     bounds.faults == Faults::Traitor && bounds.flaw.is_none()
 }
 
-/// How many honest validators' trails would keep a loss block from extending `block`.
-fn count_passing_over(world: &World, block: Block) -> usize {
+/// Whether honest trails and a traitor's word would keep a loss block from extending `block`.
+/// The search has commit votes only for `watched`.
+fn is_passed_over(world: &World, block: Block, watched: Block) -> bool {
     let passes_over = |validator: &&Validator| {
-        let (mut trail, mut votes) = (Trail::default(), Vec::from_iter(validator.votes.iter()));
-        votes.sort_by_key(|it| it.rank());
-        for voted in votes.into_iter().filter(|it| it.parent().vote().next_round() != it.round()) {
+        let (mut trail, mut ballot) = (Trail::default(), Ballot::default());
+        let is_candidate = |it: &&Block| {
+            it.round() == watched.round() && it.parent().vote().next_round() != it.round()
+        };
+        for voted in validator.votes.iter().filter(is_candidate) {
             let parent = voted.parent();
             let timeout = Timeout { round: voted.round() - 1, highest: parent.rank() };
             let ground = Ground::Recovery { parent: parent.vote(), timeout };
-            trail.note(Epoch(0), Pledge::Vote(voted.vote(), parent.digest(), ground));
+            trail.note(&mut ballot, Epoch(0), Pledge::Vote(voted.vote(), parent.digest(), ground));
         }
-        trail.passes_over(block.rank(), Epoch(0), Timestamp(0))
+        trail.note(&mut ballot, Epoch(0), Pledge::CommitVote(CommitVote(watched.vote().block)));
+        validator.has_commit_voted
+            && !trail.rounds_passing_over(block.rank(), Epoch(0), Timestamp(0)).is_empty()
     };
-    world.honest.iter().filter(passes_over).count()
+    world.honest.iter().filter(passes_over).count() >= 2
 }
 
 fn has_voted_twice(Validator { votes, .. }: &Validator) -> bool {

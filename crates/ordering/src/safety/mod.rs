@@ -21,7 +21,7 @@ use tidewater_protocol::{
 pub use mark::{Anchor, Mark, MarkEntry, Pledge};
 pub use memory::Past;
 pub use rules::{Ground, Rules, Unsafe};
-pub use trail::{Bypass, Trail};
+pub use trail::{Ballot, Bypass, Trail};
 
 use crate::{Proposal, Reach, SyncInfo, Timeout, TimeoutCertificate};
 

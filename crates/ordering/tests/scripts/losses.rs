@@ -135,28 +135,36 @@ fn accept_with(network: &mut Network, absent: &[u16], trail_of: impl Fn(u16) -> 
     }
 }
 
-#[test]
-fn s15_a_certified_block_is_undone_only_if_f_plus_one_have_passed_over_it() {
-    for count in 0..=4 {
-        let mut network = Network::local(4);
-        network.run(ms(2_000));
-        network.order_within(ms(1_000), 0);
-        network.run(ms(50));
-        let (kept, timestamp) = (network.log.last().unwrap().reference().rank(), network.now);
-        network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
-        let batch = network.offer(0);
-        network.run(ms(300));
-        let certified = network.sync_info(0).certified_rank();
-        assert!(certified > kept && !network.is_ordered(&batch));
+/// Whether the loss block undoes a certified block, if each member claims to have passed over it
+/// in a round so much later.
+fn is_undone(rounds_later: [Option<u64>; 4]) -> bool {
+    let mut network = Network::local(4);
+    network.run(ms(2_000));
+    network.order_within(ms(1_000), 0);
+    network.run(ms(50));
+    let (kept, timestamp) = (network.log.last().unwrap().reference().rank(), network.now);
+    network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
+    let batch = network.offer(0);
+    network.run(ms(300));
+    let certified = network.sync_info(0).certified_rank();
+    assert!(certified > kept && !network.is_ordered(&batch));
 
-        let bypass =
-            Bypass { epoch: Epoch(0), round: certified.round + 3, timestamp, parent: kept };
-        let bypasses = |index| Vec::from_iter((index < count).then_some(bypass));
-        accept_with(&mut network, &[], |it| Trail { bypasses: bypasses(it), ..Trail::default() });
-        let block = wait_for_loss_block(&mut network);
-        let parent: Rank = if count < 2 { certified } else { kept };
-        assert_eq!((block.height(), network.is_ordered(&batch)), (parent.height.next(), count < 2));
+    let bypass =
+        |later| Bypass { epoch: Epoch(0), round: certified.round + later, timestamp, parent: kept };
+    let bypasses = |index| Vec::from_iter(rounds_later[usize::from(index)].map(bypass));
+    accept_with(&mut network, &[], |it| Trail { bypasses: bypasses(it), ..Trail::default() });
+    let (block, is_undone) = (wait_for_loss_block(&mut network), !network.is_ordered(&batch));
+    let parent: Rank = if is_undone { kept } else { certified };
+    assert_eq!(block.height(), parent.height.next());
+    is_undone
+}
+
+#[test]
+fn s15_a_certified_block_is_undone_only_if_a_quorum_has_passed_over_it_in_one_round() {
+    for count in 0..=4 {
+        assert_eq!(is_undone([0, 1, 2, 3].map(|it| (it < count).then_some(3))), count >= 3);
     }
+    assert!(!is_undone([3, 3, 4, 4].map(Some)));
 }
 
 #[test]

@@ -24,3 +24,4 @@ mod sabotage;
 mod slow_leaders;
 mod statements;
 mod timeouts;
+mod trails;

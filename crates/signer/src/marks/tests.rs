@@ -288,8 +288,9 @@ fn s15_the_trail_outlasts_the_mark_and_fits_a_record_however_many_elections_ther
     for round in 2..200 {
         let (parent, vote) = (at(round - 1, 10 * round), at(round, 10 * round + 1));
         let timeout = Timeout { round: parent.block.round, highest: parent.block.rank() };
+        let commit_vote = Pledge::CommitVote(tidewater_protocol::CommitVote(vote.block));
         let vote = Pledge::Vote(vote, root.block.digest, Ground::Recovery { parent, timeout });
-        marks.on_ordinary_vote(network(), Epoch(0), vote);
+        [vote, commit_vote].into_iter().for_each(|it| marks.on_pledge(network(), Epoch(0), it));
     }
     drop(marks);
     folder.put(&[]);
@@ -308,8 +309,12 @@ fn s15_the_trail_outlasts_the_mark_and_fits_a_record_however_many_elections_ther
     };
     marks.leave_out(network(), &record).unwrap();
     let (_, trail) = marks.left_out(network()).unwrap().unwrap().trail.unwrap();
-    let passes_over =
-        |round, height| trail.passes_over(at(round, height).block.rank(), Epoch(0), Timestamp(0));
-    assert!((1..199).all(|round| passes_over(round, 10 * round + 11)));
+    let passes_over = |round, height| {
+        !trail
+            .rounds_passing_over(at(round, height).block.rank(), Epoch(0), Timestamp(0))
+            .is_empty()
+    };
+    assert!((135..199).all(|round| passes_over(round, 10 * round + 11)));
+    assert!((1..199).all(|round| !passes_over(round, 10 * round + 10)));
     assert!(!passes_over(1, 20) && !passes_over(190, 1_910) && !passes_over(199, 5_000));
 }

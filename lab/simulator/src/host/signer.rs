@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use tidewater_ordering::{Acceptance, Ending, Reach, Trail};
+use tidewater_ordering::{Acceptance, Ballot, Ending, Reach, Trail};
 use tidewater_protocol::{Committee, Epoch, Epochs, Signature, Signer, Timestamp};
 use tidewater_validator::{Mark, Status, Unsigned};
 
@@ -24,6 +24,7 @@ struct Accepted {
 pub struct HostSigner {
     accepted: RefCell<Option<Accepted>>,
     trail: RefCell<Trail>,
+    ballot: RefCell<Ballot>,
     mark: Cell<Mark>,
     /// The furthest that it has signed. No fault makes the simulator forget it.
     signed: Cell<(Epoch, Reach)>,
@@ -66,6 +67,7 @@ impl HostSigner {
     pub fn accept_loss(&self, newest: &Committee) {
         let (epoch, losses) = (newest.epoch(), newest.configuration().accepted_losses());
         let trail = self.trail.borrow().clone();
+        self.ballot.take();
         self.mark.take();
         self.accepted.replace(Some(Accepted { epoch, losses, trail, ending: None }));
     }
@@ -86,10 +88,8 @@ impl HostSigner {
         let (mut mark, signed) = (self.mark(), self.signed.get());
         let signatures = unsigned.sign(&mut mark, key, committee);
         if let (Unsigned::MarkEntry(entry, _), false) = (unsigned, signatures.is_empty()) {
-            entry
-                .pledge
-                .into_iter()
-                .for_each(|it| _ = self.trail.borrow_mut().note(entry.epoch, it));
+            let (mut trail, mut ballot) = (self.trail.borrow_mut(), self.ballot.borrow_mut());
+            entry.pledge.into_iter().for_each(|it| _ = trail.note(&mut ballot, entry.epoch, it));
         }
         let is_new = self.mark.replace(mark).loss.is_some() && mark.loss.is_none();
         if is_new && (mark.epoch, mark.reach) < signed {
