@@ -22,8 +22,20 @@ Eras would have spared us the other four, since they have no acceptance that mus
 | Commit the block, and let the loss block void it. | Execution, chunks and the audit would all have to look ahead. |
 | **Keep each signer's votes in elections.** | Chosen. A block is replaced only by a candidate with a lower parent, and a quorum votes for that. |
 
-The model checks both directions with the real `Trail`: f+1 honest validators have passed over each block that a final one replaces, and none has passed over a block with its own commit.
+The first rule undid a block that f+1 had passed over. The model showed that f+1 honest validators have passed over each block that a final one replaces, and none over a block with its own commit.
 We first recorded the parent's timestamp, and cut the branch once, at that time. That is wrong if two branches take turns, and siblings' timestamps need not follow their ranks. It now goes by rank, block by block.
+
+### A sign is not a proof
+
+That rule lost data ([tide-1](bugs/tide-1-a-merged-vote-undoes-a-final-block.md)). We had merged old votes on purpose so that they passed over more, and so had chosen to void a receipt sooner than pay an expired order. That was the wrong way round. And we had asked the model too little: a block that is final only through its child can have been passed over in a failed election.
+
+| option | verdict |
+|---|---|
+| Drop the oldest vote, and merge none. | It mends the script. Failed elections still undo a final block. |
+| Also let a later vote for the block's branch cancel the earlier, and ask for a quorum. | Sound with whole memories. A signer that is restored between the two votes has only the first. |
+| Take S15 out. | Safe, and all of ebb-3 is back. |
+| **A quorum has voted for a candidate and signed a commit vote, in one round.** | Chosen. It is a proof, and no part of it can be taken back, so forgetting is harmless. The format is the same. |
+| Also follow a candidate through later elections, until one commits. | It would cover a replacing election that commits nothing. The signer must then track ancestors by digest. Not built. |
 
 ## How far it is dated (S14)
 

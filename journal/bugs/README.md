@@ -189,6 +189,10 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [ebb-4: a rejected order outlives the loss block](ebb-4-a-rejected-order-outlives-the-loss-block.md): **open**
 - [ebb-5: a wipe opened an old acceptance](ebb-5-a-wipe-opened-an-old-acceptance.md)
 - [ebb-6: a repeated acceptance halts a bare quorum](ebb-6-a-repeated-acceptance-halts-a-bare-quorum.md): **open**
+- [tide-1: a merged vote undoes a final block](tide-1-a-merged-vote-undoes-a-final-block.md)
+- [tide-2: a lease lasts longer at half speed](tide-2-a-lease-lasts-longer-at-half-speed.md)
+- [tide-3: one wrong clock moves the ledger's time](tide-3-one-wrong-clock-moves-the-ledgers-time.md)
+- [tide-4: older signers kept no elections](tide-4-older-signers-kept-no-elections.md): **open**
 
 ## The ledger
 

@@ -9,6 +9,7 @@
 **Fix (S16).** That of ebb-2. It then declares its loss, and that handover lets the fourth member back in.
 
 **Left.** If it has voted in the new epoch before it goes back and accepts again, it has truly forgotten. With f others down, that is one fault too many, and all must take the steps again.
+The marked test is `s16_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_it_has_voted_in_the_next_epoch`.
 
 **Test.** `s14_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_its_block`.
 

@@ -12,6 +12,6 @@ Clients could prefer the handover that counts more losses instead. But retired k
 
 **Left.** It gives the lost handover until it has reached a member that has the new one, also after each restart. That takes about a second.
 
-**Test.** `h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out`.
+**Test.** `h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out`. Its last step is marked, for what is left.
 
 **Cost.** A guest or a former member fetches two handovers a second.

@@ -94,13 +94,10 @@ impl Acceptances {
 }
 
 impl View {
-    /// Where the lost blocks may have led, if this validator has accepted a loss. The ledger's time may
-    /// still be ahead after an outage, so its lead is added to the date.
-    pub fn claim_after_loss(&self) -> Option<Trail> {
-        let (trail, kept) = (&self.acceptances.own.as_ref()?.trail, self.safety.certified());
-        let by_lead = self.clocks.date + kept.timestamp.since(kept.date());
-        let voted_until = trail.voted_until.max(by_lead).max(self.clocks.ledger);
-        Some(Trail { voted_until, ..trail.clone() })
+    /// Where the lost blocks may have led, if this validator has accepted a loss. Its clock has no
+    /// part in that, since one claim can move the ledger's time.
+    pub fn claim_after_loss(&self) -> Option<&Trail> {
+        self.acceptances.own.as_ref().map(|it| &it.trail)
     }
 
     /// S16: call it when the handshake ends. The kept blocks may end with the loss block of an earlier loss.
@@ -177,7 +174,7 @@ impl View {
         }
         let dating = self.dating(parent);
         let (shared, claims) = self.claimed_times()?;
-        let reached = claims.into_iter().rfind(|&it| it <= shared + LONE_CLAIM)?;
+        let reached = claims.into_iter().rfind(|&it| it <= shared + LONE_CLAIM)?.max(shared);
         let timestamp = self.last_deadline(reached, parent) + MARGIN * dating.tolerance;
         let ahead = Dating { now: Now { ledger: timestamp, ..self.clocks }, ..dating };
         Some((timestamp, ahead.choose(timestamp)))
@@ -202,13 +199,17 @@ impl View {
             && *block.body() == BlockBody::default()
     }
 
-    /// The highest time that f+1 claims have reached, which no liar can raise, and all of them in their order.
+    /// The highest time that f+1 claims or this validator's clocks have reached, which no liar can
+    /// raise, and all the claims in their order.
     fn claimed_times(&self) -> Option<(Timestamp, Vec<Timestamp>)> {
-        let own = self.claim_after_loss();
-        let all = self.acceptances.claims.values().chain(&own);
+        let all = self.acceptances.claims.values().chain(self.claim_after_loss());
         let mut times = Vec::from_iter(all.map(|it| it.voted_until));
         times.sort_unstable();
-        Some((*times.iter().rev().nth(self.committee.one_honest() - 1)?, times))
+        let shared = *times.iter().rev().nth(self.committee.one_honest() - 1)?;
+        // The ledger's time may still be ahead after an outage, so its lead is added to the date.
+        let kept = self.safety.certified();
+        let by_lead = self.clocks.date + kept.timestamp.since(kept.date());
+        Some((shared.max(by_lead), times))
     }
 
     /// The latest deadline of an order in a lost block, if those have `reached` this time. A lost

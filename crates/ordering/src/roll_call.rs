@@ -16,6 +16,9 @@ use crate::{Reach, SyncInfo};
 pub const LONGEST_LEASE: Duration = Duration::from_secs(6);
 /// A commit can be dated one skew ahead, and counts as fresh for two more.
 const SKEWS_IN_A_LEASE: u32 = 3;
+/// A commit's lease is shorter than the longest by this. While the ledger's time runs at half speed
+/// (T3), the skew by which it is dated ahead lasts twice, and may use more than that up.
+const SLACK: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct RollCall {
@@ -34,7 +37,8 @@ impl RollCall {
         let claims =
             called.iter().map(|peer| (peer, None)).chain((!called.is_empty()).then_some(own));
         let leaves_out = (1..view.committee.size() - 1).contains(&called.len());
-        let lease = LONGEST_LEASE + SKEWS_IN_A_LEASE * view.committee.parameters().max_clock_skew();
+        let skew = view.committee.parameters().max_clock_skew();
+        let lease = LONGEST_LEASE + SKEWS_IN_A_LEASE * skew + skew.saturating_sub(SLACK);
         let leases_end_at = if leaves_out { view.now + lease } else { Uptime(0) };
         Self { claims: claims.collect(), held: Height(0), leases_end_at }
     }

@@ -57,6 +57,8 @@ pub(crate) struct ReadinessTracker {
     /// When the first commit came while the signer was away.
     first_unsigned_commit_at: Option<Uptime>,
     silent_from: Uptime,
+    /// When the clocks will have caught up with the ledger's time, if that has been ahead.
+    slow_until: Timestamp,
     /// Until when it is known that the others have not gone on without it (H11).
     witnessed_until: Uptime,
     /// The last silence ends with the execution of a block that is dated no earlier.
@@ -95,7 +97,13 @@ impl ReadinessTracker {
             self.resumes_at =
                 if now.ledger <= fresh_until { committed.timestamp } else { now.ledger };
         }
-        self.silent_from = now.uptime - now.ledger.since(fresh_until) + MAX_SILENCE;
+        // H11 counts in true time, and the ledger's runs at half speed while it is ahead (T3).
+        if now.date < now.ledger {
+            self.slow_until = now.ledger + now.ledger.since(now.date);
+        }
+        let slowdown = if committed.timestamp < self.slow_until { 2 } else { 1 };
+        let age = slowdown * now.ledger.since(committed.timestamp);
+        self.silent_from = now.uptime - age.saturating_sub(skew * 2) + MAX_SILENCE;
     }
 
     /// A follower hears no votes. All that shows it to be current is the date of a new commit.
@@ -189,6 +197,19 @@ mod tests {
     fn c5_commits_that_waited_during_a_pause_do_not_end_it() {
         let commits = [(0, 0), (2, 30), (26, 30), (29, 30), (31, 31)];
         assert_eq!(caught_up_after(commits), [true, false, false, false, true]);
+    }
+
+    #[test]
+    fn h11_a_commit_that_has_waited_ages_in_true_time_while_the_ledgers_runs_at_half_speed() {
+        let (second, tip) = (Duration::from_secs(1), Tip { height: Height(1), timestamp: START });
+        // With the short lead, the clocks catch up while the commit waits.
+        for lead in [4 * second, 600 * second] {
+            let mut tracker = ReadinessTracker::default();
+            tracker.on_committed(Now { date: START - lead, ..START.into() }, tip, second);
+            let later = Now { date: START - lead + 8 * second, ..(START + 4 * second).into() };
+            tracker.on_committed(later, tip, second);
+            assert!(tracker.silent_from() <= later.uptime);
+        }
     }
 
     #[test]

@@ -242,7 +242,7 @@ impl Ordering {
             asks_for_closing: self.timeouts.has_anyone_given_up(),
         };
         let answer = match self.view.claim_after_loss() {
-            Some(claim) => Message::PongAfterLoss(pong, claim),
+            Some(claim) => Message::PongAfterLoss(pong, claim.clone()),
             None => Message::Pong(pong),
         };
         self.out.send(Recipients::One(from), answer);

@@ -188,3 +188,26 @@ fn s16_a_loss_block_that_was_kept_ends_no_later_acceptance_whatever_the_clocks_a
         assert!((0..4).all(|index| network.machine(index).status().ending == ending));
     }
 }
+
+#[test]
+fn s14_one_fast_clock_does_not_move_the_loss_block() {
+    let mut network = Network::local(4);
+    network.run(ms(2_000));
+    network.everyone().into_iter().for_each(|index| network.crash(index));
+    network.run(8 * HOUR);
+    (0..3).for_each(|index| network.node_mut(index).clock_lag = 8 * HOUR);
+    accept_with(&mut network, &[], |_| Trail::default());
+    let block = wait_for_loss_block(&mut network);
+    assert!(block.timestamp() < network.now - 7 * HOUR, "{block:?}");
+}
+
+#[test]
+fn s14_a_lone_claim_counts_up_to_a_day_and_no_further() {
+    for (lead, counts) in [(24 * HOUR - ms(60_000), true), (24 * HOUR + ms(60_000), false)] {
+        let mut network = Network::local(4);
+        let (now, claim) = (network.now, network.now + lead);
+        accept_with(&mut network, &[], |it| trail_until(if it == 0 { claim } else { now }));
+        let timestamp = wait_for_loss_block(&mut network).timestamp();
+        assert_eq!((timestamp > claim, timestamp > now + HOUR), (counts, counts));
+    }
+}

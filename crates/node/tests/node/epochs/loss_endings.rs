@@ -1,15 +1,20 @@
 //! Which loss block ends an acceptance, and which orders outlive it (S14).
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
+use borsh::BorshDeserialize;
 use tidewater_api::Reason;
 use tidewater_node::{Hooks, accept_loss, accept_loss_without};
 use tidewater_ordering::Message::Proposal;
-use tidewater_ordering::VotingRecord;
-use tidewater_protocol::{Now, Parameters, Timestamp, Transfer, TransferOrder, Uptime, codec};
+use tidewater_ordering::{Trail, VotingRecord};
+use tidewater_protocol::{
+    Epoch, NetworkId, Now, Parameters, Rank, Timestamp, Transfer, TransferOrder, Uptime, codec,
+};
+use tidewater_testkit::expect_failure;
 use tidewater_validator::{Action, Input, Machine, Message, Status};
 
 use super::loss_blocks::{accept_at_all, amend, back_up_homes, stop_all};
@@ -93,8 +98,12 @@ fn crashed_after_a_loss_block() -> Testnet {
     testnet
 }
 
-fn holds_soon(mut holds: impl FnMut() -> bool) -> bool {
-    let end = Instant::now() + Duration::from_secs(8);
+fn holds_soon(holds: impl FnMut() -> bool) -> bool {
+    holds_within(Duration::from_secs(8), holds)
+}
+
+fn holds_within(limit: Duration, mut holds: impl FnMut() -> bool) -> bool {
+    let end = Instant::now() + limit;
     while !holds() {
         if Instant::now() > end {
             return false;
@@ -192,17 +201,36 @@ fn s14_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_its_block() {
     assert_ready_soon(&testnet, 3);
 }
 
+#[test]
+fn s16_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_it_has_voted_in_the_next_epoch() {
+    let mut testnet = crashed_after_a_loss_block();
+    let restore = back_up_homes(&testnet, &[3]);
+    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    pay(&testnet, 1);
+    OTHERS.into_iter().for_each(|index| testnet.stop(index));
+    restore();
+    accept_without_member_0(&testnet, 3);
+    OTHERS.into_iter().for_each(|index| testnet.start(index, Hooks::default()));
+    expect_failure("ebb-6", "the quorum stands still", || {
+        // That outlasts the wait for member 0's lease (S11).
+        let limit = Duration::from_secs(17);
+        let is_ready = holds_within(limit, || testnet.admin(3, "/ready").0 == 200);
+        assert!(is_ready, "the quorum stands still");
+    });
+}
+
 /// All are stopped, and only member 0 has a quorum's votes for the block with this order. A timeout can thwart that.
-fn certified_at_member_0() -> Option<(Testnet, Transfer)> {
+fn certified_at_member_0() -> Option<(Testnet, Transfer, Rank)> {
     let mut testnet = Testnet::running(4);
     stop_all(&mut testnet);
-    let (proposed, stored) = (Arc::<AtomicU64>::default(), Arc::<AtomicU64>::default());
+    let (proposed, stored) = (Arc::<OnceLock<Rank>>::default(), Arc::<AtomicU64>::default());
     for index in 0..3 {
         let (heard, proposed, stored) = (proposed.clone(), proposed.clone(), stored.clone());
-        let hears = move |input: &Input| match input {
-            _ if index == 0 || heard.load(Relaxed) == 0 => true,
-            Input::Message { message: Message::Ordering(message), .. } => {
-                matches!(message, Proposal(it) if it.block.height().0 <= heard.load(Relaxed))
+        let hears = move |input: &Input| match (input, heard.get()) {
+            (Input::Message { message: Message::Ordering(message), .. }, Some(last))
+                if index > 0 =>
+            {
+                matches!(message, Proposal(it) if it.block.height() <= last.height)
             }
             _ => true,
         };
@@ -210,7 +238,7 @@ fn certified_at_member_0() -> Option<(Testnet, Transfer)> {
             if let Action::Persist(entry) = action {
                 let record: VotingRecord = codec::decode(&entry.body).unwrap();
                 if let Some(block) = record.block.as_ref().filter(|it| !it.batches().is_empty()) {
-                    _ = proposed.compare_exchange(0, block.height().0, Relaxed, Relaxed);
+                    _ = proposed.set(block.reference().rank());
                 }
                 if index == 0 {
                     stored.store(record.sync_info.certified_rank().height.0, Relaxed);
@@ -224,25 +252,49 @@ fn certified_at_member_0() -> Option<(Testnet, Transfer)> {
     let order = testnet.transfer();
     let (batch, patience) = (std::slice::from_ref(&order), Duration::from_secs(1));
     testnet.ask(1, async |it| _ = tokio::time::timeout(patience, it.submit(batch)).await);
-    let is_certified = holds_soon(|| (1..=stored.load(Relaxed)).contains(&proposed.load(Relaxed)));
+    let is_certified =
+        holds_soon(|| proposed.get().is_some_and(|it| it.height.0 <= stored.load(Relaxed)));
     (0..3).rev().for_each(|index| testnet.stop(index));
-    is_certified.then_some((testnet, order))
+    Some((testnet, order, *proposed.get().filter(|_| is_certified)?))
+}
+
+/// Whether members 1 to 3 have all passed over this block in one round. A timeout can thwart that.
+fn is_passed_over(testnet: &Testnet, block: Rank) -> bool {
+    let [first, second, third]: [BTreeSet<_>; 3] = OTHERS.map(|index| {
+        let bytes = fs::read(testnet.mark_path(index).with_file_name("signer.time")).unwrap();
+        let (_, trail): (NetworkId, Trail) =
+            BorshDeserialize::deserialize(&mut &bytes[..]).unwrap();
+        trail.rounds_passing_over(block, Epoch(0), Timestamp(0))
+    });
+    first.iter().any(|it| second.contains(it) && third.contains(it))
 }
 
 #[test]
 fn s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing() {
+    assert_that_a_replaced_block_pays_nothing(&[]);
+}
+
+#[test]
+fn s15_a_replaced_block_pays_nothing_although_the_signers_have_lost_their_votes() {
+    expect_failure("ebb-3", "the expired order is paid", || {
+        assert_that_a_replaced_block_pays_nothing(&OTHERS);
+    });
+}
+
+fn assert_that_a_replaced_block_pays_nothing(lost_signers: &[usize]) {
     let later = || ahead_by(Duration::from_secs(600));
     let replaced = || {
-        let (mut testnet, order) = certified_at_member_0()?;
+        let (mut testnet, order, block) = certified_at_member_0()?;
         let restore = back_up_homes(&testnet, &OTHERS);
         OTHERS.into_iter().for_each(|index| testnet.start(index, later()));
         testnet.wait_for_readiness(1, "ready");
         let is_expired = testnet.pay(1, &order).err() == Some(Reason::DeadlinePassed);
         OTHERS.into_iter().for_each(|index| testnet.stop(index));
         restore();
-        is_expired.then_some((testnet, order))
+        (is_expired && is_passed_over(&testnet, block)).then_some((testnet, order))
     };
     let (mut testnet, order) = (0..5).find_map(|_| replaced()).expect("a block is replaced");
+    lose_signers(&testnet, lost_signers);
     for index in OTHERS {
         accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
     }
@@ -250,6 +302,12 @@ fn s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing() {
     pay(&testnet, 0);
     let is_paid = holds_soon(|| has_receipt(&testnet, 0, &order));
     assert!(!is_paid, "the expired order is paid");
+}
+
+fn lose_signers(testnet: &Testnet, members: &[usize]) {
+    for mark in members.iter().map(|&index| testnet.mark_path(index)) {
+        fs::remove_file(mark.with_file_name("signer.time")).and(fs::remove_file(mark)).unwrap();
+    }
 }
 
 /// Returns the ledger's time afterwards.
@@ -279,6 +337,17 @@ fn s14_an_order_under_a_lost_limit_on_deadlines_expires() {
 
 #[test]
 fn s14_an_order_that_was_dated_ahead_expires_although_the_signers_have_lost_its_time() {
+    assert_that_an_order_that_was_dated_ahead_expires(&OTHERS);
+}
+
+#[test]
+fn s14_an_order_that_was_dated_ahead_expires_although_every_signer_has_lost_its_time() {
+    expect_failure("ebb-4", "the undone order is live", || {
+        assert_that_an_order_that_was_dated_ahead_expires(&[0, 1, 2, 3]);
+    });
+}
+
+fn assert_that_an_order_that_was_dated_ahead_expires(lost_signers: &[usize]) {
     let (mut testnet, lead) = (all_have_voted(), Duration::from_secs(3_600));
     stop_all(&mut testnet);
     let restore = back_up_homes(&testnet, &[0, 1, 2, 3]);
@@ -287,9 +356,7 @@ fn s14_an_order_that_was_dated_ahead_expires_although_the_signers_have_lost_its_
     let undone = executed(&testnet, lead + Duration::from_secs(55));
     stop_all(&mut testnet);
     restore();
-    for mark in OTHERS.map(|index| testnet.mark_path(index)) {
-        fs::remove_file(mark.with_file_name("signer.time")).and(fs::remove_file(mark)).unwrap();
-    }
+    lose_signers(&testnet, lost_signers);
     let time = recover(&mut testnet);
     assert!(time > undone.id().deadline(), "the undone order is live");
 }
