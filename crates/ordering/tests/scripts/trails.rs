@@ -22,20 +22,20 @@ impl Memory {
     }
 
     /// Votes in `round` for a child of the block that has this round and height.
-    fn vote(&mut self, epoch: u64, round: u64, parent: (u64, u64)) {
+    fn vote(&mut self, epoch: u32, round: u64, parent: (u64, u64)) {
         let (vote, parent) = (self.at(round, parent.1 + 1), self.at(parent.0, parent.1));
         let timeout = Timeout { round: Round(round - 1), highest: parent.block.rank() };
         let pledge = Pledge::Vote(vote, parent.block.digest, Ground::Recovery { parent, timeout });
         self.trail.note(&mut self.ballot, Epoch(epoch), pledge);
     }
 
-    fn elect(&mut self, epoch: u64, round: u64, parent: (u64, u64)) {
+    fn elect(&mut self, epoch: u32, round: u64, parent: (u64, u64)) {
         self.vote(epoch, round, parent);
         let pledge = Pledge::CommitVote(CommitVote(self.at(round, parent.1 + 1).block));
         self.trail.note(&mut self.ballot, Epoch(epoch), pledge);
     }
 
-    fn passes_over(&self, epoch: u64, (round, height): (u64, u64)) -> bool {
+    fn passes_over(&self, epoch: u32, (round, height): (u64, u64)) -> bool {
         let rank = self.at(round, height).block.rank();
         !self.trail.rounds_passing_over(rank, Epoch(epoch), Timestamp(0)).is_empty()
     }

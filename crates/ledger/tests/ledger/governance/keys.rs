@@ -84,7 +84,10 @@ fn key_changes_end_an_epoch_together_and_at_most_once_in_an_interval() {
     it.declare_again();
     assert_eq!(it.epoch(), 1);
     // Those declarations wait a few seconds for the last.
-    it.wait(7_000);
+    it.wait(4_900 + 8 * u64::from(it.state().configuration().parameters.batch_interval_ms));
+    assert_eq!(it.epoch(), 1);
+    it.wait(100);
+    assert_eq!(it.epoch(), 2);
     let members = it.books.ledger.head_handover().unwrap().configuration.validators;
     assert_eq!(
         members.iter().map(|member| it.network.identify(member).1).collect::<Vec<_>>(),

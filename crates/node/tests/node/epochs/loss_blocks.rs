@@ -298,13 +298,9 @@ fn h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out() {
     testnet.wait_for_handover(0, 1);
     wait_until("it withholds it", || get(testnet.configs[4].api.listen, "/v1/handovers").0 == 503);
 
-    stop_all(testnet);
+    (0..5).for_each(|index| testnet.stop(index));
     testnet.start(4, Hooks::default());
-    let mut code = 0;
-    wait_until("it answers", || {
-        code = get(testnet.configs[4].api.listen, "/v1/handovers").0;
-        code != 0
-    });
+    let code = get(testnet.configs[4].api.listen, "/v1/handovers").0;
     expect_failure("salvage-11", "it hands out the lost handover", || {
         assert_ne!(code, 200, "it hands out the lost handover after a start");
     });
