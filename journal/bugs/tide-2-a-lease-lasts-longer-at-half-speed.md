@@ -8,7 +8,7 @@
 
 **Fix (H11, S11).** A commit's age counts twice if it is from a time when the ledger's was ahead of the clocks. A skew by which the block is dated ahead still lasts twice, so the others wait for a fourth skew. With the default that is 9 s, as before.
 
-**What failed.** We first doubled the others' wait to 18 s. That held in the script, but two fault tests require the network to be back within 10 s.
+**What failed.** We first doubled the others' wait to 18 s. That held in the script, but it slows every such recovery, and two fault tests that allowed 10 s in all failed.
 
 **Test.** `h11_a_commit_that_has_waited_ages_in_true_time_while_the_ledgers_runs_at_half_speed`.
 

@@ -821,6 +821,8 @@ fn go_on_without_a_member_that_dies(has_sent: fn(&Message) -> bool) {
     testnet.stop(1);
     testnet.nodes.iter_mut().for_each(|node| *node = None);
     start_without_member_0(&mut testnet);
+    // They must first wait for member 0's lease to end (S11).
+    std::thread::sleep(Duration::from_secs(9));
     std::thread::sleep(Duration::from_secs(10));
     assert_eq!(testnet.admin(1, "/ready").0, 200, "the network stands still");
     pay(&testnet, 1);

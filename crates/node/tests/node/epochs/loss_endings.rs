@@ -258,13 +258,15 @@ fn certified_at_member_0() -> Option<(Testnet, Transfer, Rank)> {
     Some((testnet, order, *proposed.get().filter(|_| is_certified)?))
 }
 
+fn trail_of(testnet: &Testnet, index: usize) -> Option<Trail> {
+    let bytes = fs::read(testnet.mark_path(index).with_file_name("signer.time")).ok()?;
+    <(NetworkId, Trail)>::deserialize(&mut &bytes[..]).ok().map(|(_, trail)| trail)
+}
+
 /// Whether members 1 to 3 have all passed over this block in one round. A timeout can thwart that.
 fn is_passed_over(testnet: &Testnet, block: Rank) -> bool {
     let [first, second, third]: [BTreeSet<_>; 3] = OTHERS.map(|index| {
-        let bytes = fs::read(testnet.mark_path(index).with_file_name("signer.time")).unwrap();
-        let (_, trail): (NetworkId, Trail) =
-            BorshDeserialize::deserialize(&mut &bytes[..]).unwrap();
-        trail.rounds_passing_over(block, Epoch(0), Timestamp(0))
+        trail_of(testnet, index).unwrap().rounds_passing_over(block, Epoch(0), Timestamp(0))
     });
     first.iter().any(|it| second.contains(it) && third.contains(it))
 }
@@ -354,6 +356,11 @@ fn assert_that_an_order_that_was_dated_ahead_expires(lost_signers: &[usize]) {
     (0..4).for_each(|index| testnet.start(index, ahead_by(lead)));
     testnet.wait_for_readiness(1, "ready");
     let undone = executed(&testnet, lead + Duration::from_secs(55));
+    // The other three are a quorum, and may have paid it before member 0 has voted.
+    let signed_at = undone.id().deadline() - Duration::from_secs(60);
+    wait_until("it has voted", || {
+        trail_of(&testnet, 0).is_some_and(|it| it.voted_until > signed_at)
+    });
     stop_all(&mut testnet);
     restore();
     lose_signers(&testnet, lost_signers);
