@@ -99,7 +99,8 @@ The quick case has 13 validators at 150,000 a second. One loses 72% of its CPU, 
 | a wait of a horizon is no reason to lag | 5.8; 11.8; 10.4 | 141; 78; 109 |
 | **as it stands** | 8.9; **22.6**; 15.6 | 121; 61; 61 |
 
-Only the rule on its own clients gains in every seed. The last three of the changes show no gain, and we keep them for what the traces showed. The budget alone took seed 821 from 32.5 to 13.2 s.
+Only the rule on its own clients gains in every seed. The last three of the changes show no gain. We keep two for what the traces showed.
+A lower rate ends the pacing after all, since a slow disk could otherwise keep a member paced under a light load. That rule was still in every run here, also those of "as it stands". The budget alone took seed 821 from 32.5 to 13.2 s.
 The final rules are narrower than the draft. They go by late pushes and not by the whole wait, so that a slow disk under a light load puts nothing off. And they count only missing pushes that are fresh and from live authors. That may have cost a part of the gain.
 
 | other cases, one seed each | before | after |
