@@ -23,7 +23,23 @@ The simulator slows only the data folder. These are the longest times without a 
 The slow vote needs 1.5 to 3 s more to be synced. In round 8 it came together with its sender's timeout. So each round certifies a block and commits none: from second 29 to 54, rounds went from 6 to 11, the certified height from 112 to 117, and the committed height stayed at 104.
 Nothing ever lengthens the quick members' waits. The backoff applies only while no quorum answers pings, and pings touch no disk. A patient election allows the same long timeout.
 
-**Proposed fix.** The long timeout must cover the slowest needed voter's window and syncs. Either let it grow with the rounds that have failed, or add the quorum's delay (L11), in both cases with a cap.
-Liars can raise both, so the attacks on elections must be run again, against P6's odds. A slow member should also end its window once its own vote would complete a quorum.
+**What was tried.** None of it is in the product, and none is a whole fix. These are the longest gaps in the same six seeds:
+
+| change | syncs of 1 s | 1.5 s | 2 s |
+|---|--:|--:|--:|
+| none | 2.9 to 14.8 s | 54 to 58 s | 52 to 59 s |
+| A: the long timeout times the rounds without a commit, up to four | 2.9 to 11.2 s | 31 to 33 s | 24 to 28 s |
+| B: the long timeout is at least three of the quorum's delays (L11), up to 9 s | 2.9 to 7.4 s | as with none | as with none |
+| C: the window ends once half have voted for our best candidate, and not only over half | 2.9 to 6.0 s | 42 to 47 s | 41 to 43 s |
+| D: the long timeout is 9 s while only a quorum answers pings | 2.9 to 7.4 s | 9 to 15 s | 40 to 42 s |
+| C and D | 2.9 to 6.0 s | 9 to 15 s | 40 to 43 s |
+
+A or B adds nothing to C. We had expected most of B, and did not trace why it does nothing from 1.5 s.
+
+**A second cause lies behind the first.** With C alone and syncs of 2 s, elections succeed, but each leader is deposed within about ten seconds. With C and D one leader stays, and commits go on from second 34 to the end.
+Yet clients are told `behind` by the thousand. By our reading that is C5: a commit counts from its block's date, and these come too long after it.
+
+**Proposed fix.** C and D mend the elections, and C alone brings syncs of 1 s within P6. For slower ones, C5 must also allow for how long the quorum takes to commit.
+Liars can fall silent to bring D about, and 9 s leaves no room within P6, so it needs a lower cap or other evidence. No attack on elections was run against any of these, and nor were real processes.
 
 **Test.** `p6_receipts_go_on_with_one_slow_disk_and_one_crash`, in the simulator, is marked. It has syncs of 2 s, and checks that either fault alone is borne.
