@@ -9,11 +9,10 @@ Its lag grew from 31 to 48 s, and it said `behind` for 36 and 34 s more. With tw
 An idle network commits empty blocks, and so keeps its last rate. The laggard's own fetches then make its disk wait, and that wait slows the date that limits its fetches.
 In a script with syncs of 2 s, a light load ended the pacing in 4 s and the lag in 7 s. With no load, the member still gave way after 20 s, and its lag had grown from 14 to 27 s.
 
-**It has since become wider.** From 1831b32c, which is for [swamped-1](swamped-1-old-pushes-before-fresh-ones.md), `Execution::pass` goes on putting the past off once it has begun, whatever the rate.
-So a light load no longer ends it either: in the same script the lag after 20 s went from 1.4 to 29 s, and is 1.4 s again without `before.is_some()`. That has not been run on real processes.
+**It was wider for a while.** 1831b32c, which is for [swamped-1](swamped-1-old-pushes-before-fresh-ones.md), kept the past put off once that had begun, whatever the rate.
+The script's lag after 20 s of a light load then went from 1.4 to 29 s. ee0bf2ab took that rule out again.
 
-**Proposed fix.** Let the rate that `is_busy` reads decay with each block that commits without a batch. A stall has no blocks, so it would still not count. The rate that sizes windows should stay as it is.
-And let only a heavy load or late pushes keep the past put off, since the member's own fetches cause any other wait.
-The decay has not been tried. Both change the course of simulated seeds, and there was no time to run those again.
+**Proposed fix, not tried.** Let the rate that `is_busy` reads decay with each block that commits without a batch. A stall has no blocks, so it would still not count. The rate that sizes windows should stay as it is.
+That changes the course of simulated seeds, and there was no time to run them again.
 
-**Test.** `d22_a_laggard_catches_up_once_the_heavy_load_has_ended`, in dissemination's scripts, is marked. It has both a light load and none.
+**Test.** `d22_a_laggard_catches_up_once_the_heavy_load_has_ended`, in dissemination's scripts, is marked. Its case of a light load is not, and must hold.

@@ -89,8 +89,9 @@ fn d22_a_laggard_catches_up_once_the_heavy_load_has_ended() {
         lagging.run(20, load);
         lagging.lag()
     };
-    let lags = [Load::Light, Load::None].map(lag_after);
-    expect_failure("squall-1", "it still lags", || {
-        assert!(lags.iter().all(|&it| it < ms(5_000)), "it still lags by {lags:?}");
+    let [light, idle] = [Load::Light, Load::None].map(lag_after);
+    assert!(light < ms(5_000), "it lags by {light:?} under a light load");
+    expect_failure("squall-1", "in an idle network", || {
+        assert!(idle < ms(5_000), "it lags by {idle:?} in an idle network");
     });
 }
