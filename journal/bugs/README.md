@@ -999,3 +999,4 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [lots-1: two simulated tests failed with the lots of version 8](lots-1-two-simulated-tests-and-a-new-version.md)
 - [lots-2: the lab's check knew no loss block](lots-2-the-check-knew-no-loss-block.md)
 - [lots-3: a simulated reading began while an archive was full](lots-3-a-reading-began-while-an-archive-was-full.md)
+- [lots-4: a test of flat memory compared two chance peaks](lots-4-a-ratio-of-two-peaks.md)

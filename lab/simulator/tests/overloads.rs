@@ -87,20 +87,22 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
     scenario.parameters.author_rate_bytes_per_s = 1_664_000 / u64::from(SHRINKAGE);
     scenario.workload.seconds = 60.0;
     scenario.client_patience = Duration::from_secs(10);
-    let mut run = glut.simulate(&scenario, None);
-    // In so short a run, a peak is a few large transfers, and the ratio of two peaks is chance.
-    run.violations.retain(|it| !format!("{it:?}").contains("late_over_early_held_bytes"));
-    assert_sound(&run);
-    assert!(run.held_bytes.iter().all(|&bytes| bytes < 6_600), "{:?}", run.held_bytes);
-    let [early, late] = [0..30, 30..60].map(|half| run.held_bytes[half].iter().sum::<u64>());
-    assert!(2 * late < 3 * early, "{:?}", run.held_bytes);
+    let assert_flat_and_sound = |run: &mut Run| {
+        // In so short a run, a peak is a few large transfers, and the ratio of two peaks is chance.
+        run.violations.retain(|it| !format!("{it:?}").contains("late_over_early_held_bytes"));
+        assert_sound(run);
+        assert!(run.held_bytes.iter().all(|&bytes| bytes < 6_600), "{:?}", run.held_bytes);
+        let [early, late] = [0..30, 30..60].map(|half| run.held_bytes[half].iter().sum::<u64>());
+        assert!(2 * late < 3 * early, "{:?}", run.held_bytes);
+    };
+    assert_flat_and_sound(&mut glut.simulate(&scenario, None));
 
     scenario.client_patience = Duration::from_millis(1_500);
     let logged = [0, 1, 2, 3, 4, 5, 6, 7].map(|seed| {
         scenario.seed = seed;
         let mut run = glut.simulate(&scenario, None);
         run.violations.retain(|it| !format!("{it:?}").contains("logged_over_capacity"));
-        assert_sound(&run);
+        assert_flat_and_sound(&mut run);
         run.figures["logged_over_capacity"]
     });
     assert!(logged.iter().all(|&it| it > 0.83), "{logged:?} is worse than the known issue");
