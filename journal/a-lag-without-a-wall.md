@@ -57,7 +57,8 @@ It was killed after 200 s, and started on its long log. Keys were changed after 
 
 ## What is left
 
-- A member that fails just after a change of keys was declared, or a liar that changes its own, still costs a join, or up to `join_lead_s` of execution. With a large state that can pass P6's 10 s.
+- A laggard that has not caught up 20 s after a change was declared costs a join ([snail-3](bugs/snail-3-a-change-of-keys-waits-without-a-bound.md)). So does a member that fails just then, or a liar that changes its own keys. With a large state that can pass P6's 10 s.
 - A pending amendment, or a member that refills, makes a laggard catch up at once, at the cost of most of the load. That can last for days, and lag is then a wait as before.
+- The grant has a floor, so under a light load a very slow laggard never gains. What needs its own declaration then waits (laggard-3).
 - A stop during a long lag copies all unsealed blocks to the archive, at every member. So does the start after a crash.
 - The write log's index, and the blocks of such a copy, are not in the bound on memory. After eight minutes among 100 we estimate 100 MB and 400 MB.

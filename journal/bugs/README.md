@@ -722,6 +722,8 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [recount-2: a fee was the main leg of a conversion](recount-2-a-fee-was-the-main-leg-of-a-conversion.md)
 - [recount-3: a credit in pesos stops the repeat of `wallet open`](recount-3-a-credit-stops-the-repeat-of-wallet-open.md): **open**
 - [snail-1: a laggard passed a newcomer's declaration on, and payments stopped](snail-1-a-laggard-passes-a-declaration-on.md)
+- [snail-2: a laggard behind a handover gave no height](snail-2-a-laggard-behind-a-handover-gives-no-height.md)
+- [snail-3: a change of keys waited for a laggard without a bound](snail-3-a-change-of-keys-waits-without-a-bound.md)
 
 ## `pay-file`
 

@@ -10,4 +10,6 @@ A test of [long lags](../a-lag-without-a-wall.md) from outside found it.
 
 **Test.** `c13_a_laggard_counts_itself_when_it_is_asked_to_pass_a_declaration_on`.
 
-**Cost.** None beyond C13's: the newcomer is seated once the laggard has caught up.
+With [snail-3](snail-3-a-change-of-keys-waits-without-a-bound.md) fixed too, the case that showed it has a longest gap of 5.1 s, where it had over 27 s.
+
+**Cost.** None beyond C13's: the newcomer waits for up to 20 s.

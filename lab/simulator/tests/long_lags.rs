@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use tidewater_checker::Promise;
 use tidewater_protocol::AddedParameter;
 use tidewater_scenario::{FaultKind, FaultPlan, Workload};
 use tidewater_simulator::{Run, Scenario, simulate};
+use tidewater_testkit::expect_failure;
 
 const LAGGARD: u16 = 0;
 
@@ -62,6 +64,40 @@ fn c13_so_does_an_amendment() {
     let run = sound(&lagging(120.0, 170.0, change));
     assert!(run.reached["longest lag in s"] > 90 && run.epochs == 2, "{:?}", run.reached);
     assert!(run.longest_gap < Duration::from_secs(3), "{:?}", run.longest_gap);
+}
+
+/// It is still slow 40 s after the change, and lags by less than the lead that a join takes otherwise.
+#[test]
+fn c13_a_change_of_keys_takes_effect_although_the_laggard_never_gains() {
+    let change = "[[fault]]\nkind = 'rotate-keys'\nwho = [1]\nat_s = 15";
+    let mut scenario = lagging(55.0, 55.0, change);
+    scenario.validator.join_lead = Duration::from_secs(60);
+    let run = sound(&scenario);
+    assert_eq!((run.epochs, run.reached["joins from a checkpoint"]), (2, 1), "{:?}", run.reached);
+}
+
+/// It makes its declaration only once it has caught up (H7).
+#[test]
+fn c13_so_does_the_laggards_own() {
+    let change = "[[fault]]\nkind = 'rotate-keys'\nwho = [0]\nat_s = 15";
+    let run = simulate(&lagging(90.0, 100.0, change), None);
+    expect_failure("laggard-3", "a change is stuck", || assert_eq!(run.violations, []));
+}
+
+/// The checkpoint is large for the laggard's link.
+#[test]
+fn p6_holds_while_a_handover_waits_for_a_join() {
+    let change = "[[fault]]\nkind = 'rotate-keys'\nwho = [1]\nat_s = 15";
+    let mut scenario = lagging(70.0, 70.0, change).with_thin_link(LAGGARD, 100_000);
+    scenario.workload = Workload::new(30.0, 70.0, 100_000, 0);
+    let run = simulate(&scenario, None);
+    assert!(
+        run.violations.iter().all(|it| it.promise == Promise::Recovery),
+        "{:?}",
+        run.violations
+    );
+    let gap_s = run.longest_gap.as_secs();
+    expect_failure("laggard-1", "no receipt", || assert!(gap_s < 10, "no receipt for {gap_s} s"));
 }
 
 #[test]

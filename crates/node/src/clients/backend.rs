@@ -14,9 +14,9 @@ use tidewater_api::{
 };
 use tidewater_history::Run;
 use tidewater_protocol::{
-    Batch, BatchDigest, Committee, DebitCount, EpochShare, Epochs, FreezeStatus, Genesis,
-    Governance, Height, LatestGovernance, LatestHeight, Position, Signatory, Statement, Supply,
-    Timestamp, Transfer, TransferId, Uptime, WalletId,
+    Batch, BatchDigest, BlockHeader, Committee, DebitCount, EpochShare, Epochs, FreezeStatus,
+    Genesis, Governance, Height, LatestGovernance, LatestHeight, Position, Signatory, Statement,
+    Supply, Timestamp, Transfer, TransferId, Uptime, WalletId,
 };
 use tidewater_replica::{
     self as replica, BookOrigin, BookRead, Present, ProvenTransfer, ReadError, Reader,
@@ -148,18 +148,19 @@ impl Backend for NodeBackend {
         caller: &Caller,
         mut query: BalanceQuery,
     ) -> Result<BalanceAnswer, Unavailable> {
-        let covering = match query.height {
-            None if asks_only_for_the_height(&query) => cover(&self.0).await?.map(|it| it.block),
-            None => self.confirm_current(self.now()).await.map(|()| None)?,
-            Some(_) => None,
-        };
+        if asks_only_for_the_height(&query) {
+            if let Some(cover) = cover(&self.0).await? {
+                return self.covered_height(caller, query, cover.block).await;
+            }
+        } else if query.height.is_none() {
+            self.confirm_current(self.now()).await?;
+        }
         if let Some(until) = query.until {
             query.height = Some(self.closing_height(caller, until).await?);
         }
         self.read(caller, move |reader, seat| {
             let BalanceQuery { wallet, currency, height, next, debits, supply, freeze, .. } = query;
             let (balance, cursor) = match height.zip(next) {
-                _ if let Some(block) = covering => (nobodys_balance(currency, &block), None),
                 _ if freeze => (
                     reader.recently(height, |it, at| it.freeze_status(wallet, currency, at))?,
                     None,
@@ -214,6 +215,13 @@ impl Backend for NodeBackend {
         let read = move |reader: &Reader, _: &_| {
             if_signed(reader.log(query.from, query.limit, as_records(query.proofs)))
         };
+        // H11: the log's end is a quorum's word, and tells nothing of our own log.
+        if !self.0.queries.may_tell_of_log()
+            && let Ok(Some(cover)) = cover(&self.0).await
+            && cover.log_end <= query.from
+        {
+            return Ok(Vec::new());
+        }
         let page = once_signed(|| self.read(caller, read)).await?.ok_or(Unavailable::Behind)?;
         if !page.is_empty() {
             return Ok(page);
@@ -432,6 +440,23 @@ impl NodeBackend {
             }))
         })
         .await
+    }
+
+    /// It needs no witnesses (H11): a quorum has just named that block, and our own log is not read.
+    async fn covered_height(
+        &self,
+        caller: &Caller,
+        query: BalanceQuery,
+        block: BlockHeader,
+    ) -> Result<BalanceAnswer, Unavailable> {
+        let (parts, balance) = (self.0.clone(), nobodys_balance(query.currency, &block));
+        let answer = move || {
+            let latest = |challenge| LatestHeight { challenge, height: balance.height };
+            let pen = Pen(parts.seat(), parts);
+            let share = query.challenge.map(|it| sign(&pen, &latest(it))).transpose()?;
+            Ok(BalanceAnswer { balance, cursor: None, share })
+        };
+        caller.read(answer).await?.map_err(explain)
     }
 
     /// Runs `read` on a thread that may wait for the disk, or take its time to sign.

@@ -15,6 +15,10 @@ use crate::{Action, Ending, Missing, OwnLog};
 /// A payment is in the archive within ten minutes (A1). After nine without its seal, every member would
 /// copy all that is unsealed there, again and again.
 const LONGEST_WAIT_FOR_SEALS: Duration = Duration::from_secs(8 * 60);
+/// A laggard may never gain, and the keys that a change replaces may be a thief's. So declarations are
+/// held back for this long at most, once in each `HOLD_INTERVAL`.
+const LONGEST_HOLD: Duration = Duration::from_secs(20);
+const HOLD_INTERVAL: Duration = Duration::from_secs(5 * 60);
 
 impl Validator {
     /// Does what a lag calls for. It comes after the chain has moved.
@@ -60,6 +64,12 @@ impl Validator {
             && now < self.vitals.silent_from()
             && self.chain.committed().height >= self.committee.root().height
             && !self.frontier.has_seen(now, Ending::Reached)
+    }
+
+    /// C13: whether to drop the declaration that has just come. It is made again every 2 s (H7).
+    pub(super) fn holds_declaration_back(&mut self, now: Uptime) -> bool {
+        self.holding_since.take_if(|since| *since + HOLD_INTERVAL <= now);
+        self.would_handover_wait() && now < *self.holding_since.get_or_insert(now) + LONGEST_HOLD
     }
 
     /// C13: whether a handover would have to wait for a member that lags, while nothing is paid.

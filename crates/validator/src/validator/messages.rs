@@ -53,7 +53,7 @@ impl Validator {
     }
 
     fn on_guests(&mut self, now: Uptime, guest: ValidatorIndex, message: Message) {
-        if matches!(message, Message::Handover(_)) && self.would_handover_wait() {
+        if matches!(message, Message::Handover(_)) && self.holds_declaration_back(now) {
             return;
         }
         let out = &mut self.from_dissemination;

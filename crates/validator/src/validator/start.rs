@@ -77,6 +77,7 @@ impl Validator {
             vitals: restored.carryover.vitals.clone(),
             votes: VoteWatch::new(&committee),
             headroom: 1.0,
+            holding_since: None,
             reported_room: None,
             refusing_since: None,
             read_index: ReadIndex::new(&committee, me),

@@ -283,3 +283,15 @@ fn c13_a_laggard_counts_itself_when_it_is_asked_to_pass_a_declaration_on() {
     });
     assert_eq!(holds_back, [false, true, false]);
 }
+
+#[test]
+fn c13_declarations_are_held_back_for_only_20_s_in_five_minutes() {
+    let network = TestNetwork::new(4);
+    let first = network.block(network.committee.root(), START, &[]);
+    let last = network.block(first.reference(), START + Duration::from_secs(60), &[]);
+    let commits = vec![network.commit(&[first, last])];
+    let mut validator = start(0, Restored { commits, ..Restored::default() });
+    let is_held = [0, 19, 20, 299, 300, 320]
+        .map(|s| validator.holds_declaration_back(START_UPTIME + Duration::from_secs(s)));
+    assert_eq!(is_held, [true, true, false, false, true, false]);
+}
