@@ -312,19 +312,20 @@ fn a_leader_that_turns_cannot_stop_or_fork_the_log() {
     }
 }
 
-/// Four validators call each other 18 times, and the limit leaves their relay room for 16 calls.
+/// Six validators call each other 45 times, and the limit leaves their relay room for 32 calls.
+/// It must be enough for a validator, which needs about a hundred files.
 #[test]
 fn a_relay_without_room_for_a_call_ends_the_run_and_says_who_was_called() {
     let lab = Lab::new();
     lab.write("wan.toml", "regions = ['a']\nvalidators = [1]\nround_trip_ms = [[2]]");
     let run =
-        "bench --validators 4 --wallets 1000 --rate 10 --seconds 60 --wan wan.toml --dir data";
+        "bench --validators 6 --wallets 1000 --rate 10 --seconds 60 --wan wan.toml --dir data";
     let mut command = Command::new("sh");
-    command.args(["-c", &format!("ulimit -n 96 && exec \"$0\" {run}"), PROGRAM]);
+    command.args(["-c", &format!("ulimit -n 128 && exec \"$0\" {run}"), PROGRAM]);
     let output = command.current_dir(&lab.folder).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert_eq!(output.status.code(), Some(2), "{said}");
-    let reason = "error: a limit of 96 open files has room for 16 calls; open calls by callee: {";
+    let reason = "error: a limit of 128 open files has room for 32 calls; open calls by callee: {";
     assert!(said.contains("relay-0 has ended") && said.contains(reason), "{said}");
 }
 

@@ -37,7 +37,8 @@ fn h8_an_old_page_is_given_with_and_without_proofs_while_nobody_can_sign() {
     let position = pay(api, &old).entry().position.0;
     operators.amend(vec![other_skew(&operators)]);
     operators.wait_for_epoch(1);
-    (1..4).for_each(|node| operators.testnet.stop(node));
+    // Three clean stops can take longer than node 0 may speak without witnesses (H11).
+    operators.testnet.nodes[1..4].fill_with(|| None);
     let page = |proofs| get(api, &format!("/v1/log?from={position}&limit=1&proofs={proofs}"));
     for proofs in [false, true] {
         let (status, body) = page(proofs);
