@@ -111,7 +111,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [golive-1: an issuer's recovery key could not stop a thief](golive-1-an-issuers-recovery-key-cannot-stop-a-thief.md)
 - [golive-2: a change of keys changed no key, and said "In force"](golive-2-a-change-of-keys-changes-no-key.md)
 - [quorum-1: turning seizure off got honest validators banned](quorum-1-seizure-across-a-handover-bans-honest-validators.md)
-- [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md)
+- [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md): **open**
 - [warden-7: a change of keys took a move back](warden-7-a-change-of-keys-takes-a-move-back.md)
 - [warden-9: a new machine silences its member's present validator](warden-9-a-new-machine-silences-the-present-one.md)
 
