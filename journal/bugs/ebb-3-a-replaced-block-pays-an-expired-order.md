@@ -16,3 +16,11 @@ The marked test is `s15_a_replaced_block_pays_nothing_although_the_signers_have_
 **Tests.** `s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing`, `s15_a_certified_block_is_undone_only_if_a_quorum_has_passed_over_it_in_one_round`, the signer's `s15_the_trail_outlasts_the_mark_and_fits_a_record_however_many_elections_there_were`, and two properties of the model.
 
 **Cost.** `signer.time` grows to 2.4 kB at most, and is written in each election too, without a sync. A pong after a loss grows by as much.
+
+**A later reading of the proof,** not tried on real processes, names three more ways in which it falls short with no liar and no lost file:
+
+- A member of the replacing quorum is left out with `--without`. That is the likeliest, since losses come with dead members, and the earlier rule of f+1 handled it.
+- A signer restarts between its vote and its commit vote, since it keeps the first only in memory.
+- A member sends a commit vote without having voted for the candidate.
+
+That reader also found two checks weaker than they were. The node's test repeats its set-up by the signers' own trails, so it would hide a signer that only now and then fails to note an election. And the model no longer says that no later candidate passes over a final block.

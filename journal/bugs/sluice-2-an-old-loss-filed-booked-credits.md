@@ -28,3 +28,5 @@ Bookmarks thin out with age. So, by reading, a rewind can reach back beyond the 
 
 What the bank has acknowledged is now kept as a hole ([sluice-11](sluice-11-an-acknowledged-gap-is-filed.md)). So a rewind may take a wallet's beginning back, and still files none of those credits.
 `a_rewind_to_before_a_wallet_was_added_files_none_of_its_acknowledged_credits` at first only set the tables, and so missed [abacus-4](abacus-4-a-rewind-filed-an-acknowledged-credit.md). It now accepts a loss and rewinds.
+
+Its test now has a real loss and rewind, but runs only on SQLite, and no longer restarts the connector after the rewind.

@@ -15,3 +15,5 @@ With sockets of 400 KiB, the p99 among 100 fell from 8.1 to 2.8 s, for a crash a
 - Let a swamped member that nobody needs tell authors to stop pushing, until it is needed.
 
 The model may be too harsh, since it charges the network's cost even for bytes that a real kernel has already received. On 100 real hosts, before this fix, the same faults gave a p99 of 3.1 s in the worst second, and 1.65 s from 5 s after the crash.
+
+**A lead from reading the fix of its fetches.** While a member counts its requests as jammed, it fetches no committed batch either, for up to 10 s. A server drops a stale request without a word, and among three or fewer one silent peer is enough. Nobody has shown this.

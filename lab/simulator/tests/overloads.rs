@@ -103,6 +103,10 @@ fn p5_clients_that_repeat_themselves_early_do_not_waste_the_caps_in_a_glut() {
         let mut run = glut.simulate(&scenario, None);
         run.violations.retain(|it| !format!("{it:?}").contains("logged_over_capacity"));
         assert_flat_and_sound(&mut run);
+        let mut late = run.held_bytes[30..60].to_vec();
+        late.sort_unstable();
+        let early_peak = run.held_bytes[..30].iter().max().unwrap();
+        assert!(2 * late[28] < 3 * early_peak, "more than one sample is high: {late:?}");
         run.figures["logged_over_capacity"]
     });
     assert!(logged.iter().all(|&it| it > 0.83), "{logged:?} is worse than the known issue");

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_api::Reason;
 use tidewater_node::{
@@ -296,7 +296,13 @@ fn h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out() {
         testnet.start(index, Hooks::default());
     }
     testnet.wait_for_handover(0, 1);
-    wait_until("it withholds it", || get(testnet.configs[4].api.listen, "/v1/handovers").0 == 503);
+    let limit = Instant::now() + Duration::from_secs(5);
+    wait_until("it withholds it", || {
+        let is_late = Instant::now() > limit;
+        let code = get(testnet.configs[4].api.listen, "/v1/handovers").0;
+        assert!(code != 200 || !is_late, "it still hands out the lost handover");
+        code == 503
+    });
 
     (0..5).for_each(|index| testnet.stop(index));
     testnet.start(4, Hooks::default());
