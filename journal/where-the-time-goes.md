@@ -1,5 +1,7 @@
 # Where the time goes
 
+The newest tables, before and after the change of flow control that followed a2ceeff6, are in [Needed members, on 100 hosts](needed-members-on-hosts.md#where-the-time-goes).
+
 ## The question
 
 With 100 validators on 100 hosts at 150,000 transfers a second, which phase holds a receipt up, calm and with a third down? How far is that from what the round trips allow, and which hosts are last, and why?
