@@ -724,6 +724,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [snail-1: a laggard passed a newcomer's declaration on, and payments stopped](snail-1-a-laggard-passes-a-declaration-on.md)
 - [snail-2: a laggard behind a handover gave no height](snail-2-a-laggard-behind-a-handover-gives-no-height.md)
 - [snail-3: a change of keys waited for a laggard without a bound](snail-3-a-change-of-keys-waits-without-a-bound.md)
+- [snail-4: a member that had ended an epoch took itself for awaited](snail-4-a-member-awaits-itself.md): **open**
 
 ## `pay-file`
 

@@ -120,13 +120,17 @@ impl Frontier {
 
     /// Whether we, or else an honest member that is ahead of us, have seen the end come this near.
     pub fn has_seen(&self, now: Uptime, ending: Ending) -> bool {
+        self.own.is_some_and(|own| own.ending >= ending) || self.others_have_seen(now, ending)
+    }
+
+    /// Whether an honest member that is ahead of us has.
+    pub fn others_have_seen(&self, now: Uptime, ending: Ending) -> bool {
         let says_so = |member: &&Member| {
             member.progress.is_some_and(|it| it.ending >= ending)
                 && now < member.answered_at + BELIEVED_FOR
         };
         let is_asking = self.next_question != Uptime::NEVER;
-        self.own.is_some_and(|own| own.ending >= ending)
-            || (is_asking && self.members.iter().filter(says_so).count() >= self.one_honest)
+        is_asking && self.members.iter().filter(says_so).count() >= self.one_honest
     }
 
     /// The peers that have lately asked.
