@@ -1,7 +1,7 @@
 # Needed members, on 100 hosts
 
 **On moderately crowded hosts, the new flow control carries all of 150,000 a second for five minutes with a third down, at a p99 of 2.0 s.** But a2ceeff6 does not collapse on those hosts either.
-In pairs, the new builds recover from the crash sooner, and their usual second is a tenth to a quarter quicker. CPU has hardly fallen. **They have not run on hosts as crowded as those on which a2ceeff6 fails,** so only the simulator says that the collapse is gone.
+In pairs, the new builds recover from the crash sooner, and their usual second is a tenth to a quarter quicker. CPU has hardly fallen. **On [a fourth set](#a-fourth-set-where-a2ceeff6-fails), where a2ceeff6 does fail, the new build had a p99 of 2.7 s in one run and 12.7 s in the other.** So the collapse is not gone.
 
 ## The questions
 
@@ -260,5 +260,21 @@ They have 614 / 947 ms.
    The largest functions there are the signatures' arithmetic, at 0.12, and the links' copying, at 0.07. No single cut gives a quarter. [What was tried](fewer-copies-and-wake-ups.md) has an entry of its own.
 4. **Under overload the median host has 0.4 idle cores,** with either build, at about 266,000 a second. We have not traced why refusals were slower in the one pair.
 
-Our wrong guess: we planned the measurement as if a2ceeff6 would collapse on any 100 shared hosts. It did on one set of three, and that one came before there was a new build to compare.
-The second question is therefore open. `swamped` and `lagged`, which make a2ceeff6 collapse in the simulator, cost it only 7 to 8 s of long waits on hosts this quick.
+Our wrong guess: we planned the measurement as if a2ceeff6 would collapse on any 100 shared hosts. It did on one of the first three sets, and that one came before there was a new build to compare.
+`swamped` and `lagged`, which make a2ceeff6 collapse in the simulator, cost it only 7 to 8 s of long waits on hosts this quick.
+
+## A fourth set, where a2ceeff6 fails
+
+The second question was still open, so we took one more set for four runs of `third-down`, after a discarded one. By their instruction sets they were of the first set's kind, and slower than the third: a survivor took 1.3 to 1.45 cores. One or two survivors lost over 1.5 cores throughout.
+Each run lasted 35 s, and counts from second 12. They are in their order. **Only the clients verified their receipts,** and no log was checked.
+
+| seed | build | carried a second | refused | p50 / p99, s | worst second's p99 | longest gap, s |
+|--:|---|--:|--:|--:|--:|--:|
+| 1 | a2ceeff6 | 146,000 | 140,852 | 3.10 / 14.93 | 15.6 | 0.7 |
+| 1 | 3799d59f | 150,000 | 0 | 1.25 / **2.73** | 5.7 | 1.6 |
+| 2 | 3799d59f | **114,000** | 0 | 5.59 / **12.66** | 13.7 | 2.4 |
+| 2 | a2ceeff6 | 152,000 | 117,397 | 2.58 / 9.10 | 10.7 | 0.7 |
+
+In both of a2ceeff6's runs, the longest waits inside a validator were at hosts that lost over two cores. With the new build, such hosts had waits of under 1 s, and the design did what it is for.
+Its bad run was back at 1.4 s by second 12, and then lost its footing. The longest wait, 3.4 s, was at host 73, which lost only 0.4 cores but waited for its disk for 0.6 of a core. Two rounds failed. That disk was already slow in the run before, and not in a2ceeff6's runs.
+So the likely cause is a needed member's stalling disk, as in [the run that broke P6](where-the-time-goes.md#the-run-that-broke-p6) and in squall-2. We have not traced it. **Nor can we rule out that the new build provokes it,** since that disk was slow in just its two runs, and they now overwrite their segments. That pair should be run again first.
