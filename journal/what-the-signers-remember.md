@@ -2,6 +2,8 @@
 
 **The problem.** A test from outside found six faults in [the loss block](the-loss-block.md). Two paid orders that had been called expired or rejected ([ebb-3](bugs/ebb-3-a-replaced-block-pays-an-expired-order.md), ebb-4). Four came from the rule that ends an acceptance, which compared dates (ebb-1, -2, -5 and -6).
 
+[A later entry](commits-that-the-signers-keep.md) has replaced the rule for S15 that is described here.
+
 ## Do they call for eras?
 
 We had resolved to build a larger design if the loss block still lost a payment. In that design, stopped members export what they hold, somebody merges that into a draft, and all sign it and go on under a new era number. We have not built it, for three reasons.

@@ -6,21 +6,20 @@
 
 **Cause.** The loss block extends the highest certified block, and so commits it.
 
-**Fix (S15).** The kept folders are the same in two histories. In one the block became final and has receipts, and in the other it was replaced. Only the signers know which it was. Each now keeps its votes in elections, beside the time of its last vote, and a member that accepts a loss shows them. The loss block leaves out a block that a quorum has passed over in one round. At first f+1 votes were enough, and that [lost data](tide-1-a-merged-vote-undoes-a-final-block.md). [The design](../what-the-signers-remember.md) has the options.
+**Two fixes that fell short.** Signers noted their votes in elections. With f+1 notes that [lost data](tide-1-a-merged-vote-undoes-a-final-block.md). With a quorum's it failed in plain cases, above all with `--without`.
 
-**Left, and no fix is possible.** If those signers are lost too, all that remains is the same in both histories. To execute the block pays an expired order in one. To drop it voids, in the other, a receipt whose block a member still holds. We execute it.
+**Fix (S15).** Each signer keeps the commit that ended each election. That is a proof, so any one signer keeps a replaced block from running. [The design](../commits-that-the-signers-keep.md) has the options.
 
-**Also left.** We execute it too if a signer of that quorum lies, if the election that replaced it committed nothing, or if 64 more have followed. The last two could be narrowed by a longer memory.
+**Left, and no fix is possible:** no member that takes part has that commit. Take four members, where only A has the QC of block X, and all have a backup of that moment.
+
+1. B, C and D go on without X, and call its order expired.
+2. B, C and D get that QC just after the backup. They commit X, and give its receipt.
+
+All then go back to the backups, and the signers of B, C and D are lost, or only knew their votes' ranks, like those of [an earlier release](tide-4-older-signers-kept-no-elections.md). Every file that is left is the same in both histories. To run X pays an expired order in the first. To drop it voids, in the second, a receipt whose batch three members still hold. We run it.
 The marked test is `s15_a_replaced_block_pays_nothing_although_the_signers_have_lost_their_votes`.
 
-**Tests.** `s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing`, `s15_a_certified_block_is_undone_only_if_a_quorum_has_passed_over_it_in_one_round`, the signer's `s15_the_trail_outlasts_the_mark_and_fits_a_record_however_many_elections_there_were`, and two properties of the model.
+A signer also lacks the commit if it was away just then, or has had 4,096 later ones. And a liar that shows a QC only after the roll call is refused only by those who have the commit by then, so it needs over f signers without it.
 
-**Cost.** `signer.time` grows to 2.4 kB at most, and is written in each election too, without a sync. A pong after a loss grows by as much.
+**Tests.** Ordering's `landmarks.rs`, which has a member left out, an election that commits nothing, a restart, forged commits and random faults. On whole nodes, `s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing` and `s15_a_replaced_block_pays_nothing_if_one_signer_is_left_and_a_member_is_left_out`. Those repeat their set-up only by what a client is told. The model again checks that no later candidate passes over a final block.
 
-**A later reading of the proof,** not tried on real processes, names three more ways in which it falls short with no liar and no lost file:
-
-- A member of the replacing quorum is left out with `--without`. That is the likeliest, since losses come with dead members, and the earlier rule of f+1 handled it.
-- A signer restarts between its vote and its commit vote, since it keeps the first only in memory.
-- A member sends a commit vote without having voted for the candidate.
-
-That reader also found two checks weaker than they were. The node's test repeats its set-up by the signers' own trails, so it would hide a signer that only now and then fails to note an election. And the model no longer says that no later candidate passes over a final block.
+**Cost.** See the design.

@@ -15,4 +15,6 @@
 
 **Tests.** `s15_no_final_block_is_passed_over_however_many_epochs_and_elections_there_were`, `s15_an_election_that_has_failed_passes_over_nothing`, `s15_a_certified_block_is_undone_only_if_a_quorum_has_passed_over_it_in_one_round`, and the model's property "no quorum passes over what a final block extends".
 
-**Cost.** More of ebb-3 is open again. A replaced block is executed if one signer of the quorum lies or has forgotten, if the election that replaced it committed nothing, or if 64 more have followed.
+[Kept commits](../commits-that-the-signers-keep.md) have since replaced that rule and its tests. `s15_after_any_faults_the_loss_block_goes_on_from_the_lost_log` now checks that no final block is undone.
+
+**Cost,** until then. More of ebb-3 is open again. A replaced block is executed if one signer of the quorum lies or has forgotten, if the election that replaced it committed nothing, or if 64 more have followed.

@@ -97,6 +97,11 @@ impl Signer {
 
     /// Carries out an [`Action::Sign`](tidewater_validator::Action::Sign).
     pub(crate) fn sign_for_core(&self, seat: &Seat, unsigned: Unsigned) {
+        if let Unsigned::Landmark(commit) = unsigned {
+            // So nothing is called expired on the strength of it before the signer has synced it.
+            let request = Request::Keep(seat.committee.epoch(), commit);
+            return self.link.ask((&seat.caller, Queue::Reads), request, drop);
+        }
         let (queue, kind) = match &unsigned {
             Unsigned::MarkEntry(..) => (Queue::Votes, "sign-vote"),
             Unsigned::Polls(_) => (Queue::Votes, "read-mark"),

@@ -34,6 +34,8 @@ pub enum Action {
     Named(Arc<Block>),
     /// These blocks are final. They follow on from the last commit, adopted ones included.
     Commit(Verified<Commit>),
+    /// Have the signer keep this commit (S15). Nothing comes back.
+    Keep(Commit),
     /// Blocks are proven final that ordering cannot get by itself. Repeated while that lasts.
     Behind {
         /// The height that a quorum has proven final.

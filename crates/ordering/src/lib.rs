@@ -33,6 +33,7 @@ mod evidence;
 mod handshake;
 mod job;
 mod lag;
+mod landmarks;
 mod leader_watch;
 mod loss;
 mod machine;
@@ -57,13 +58,13 @@ pub use action::{Action, Restored, Status};
 pub use config::Config;
 pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError, Proposed};
 pub use job::{Job, Outcome};
-pub use loss::{Acceptance, Ending};
+pub use landmarks::is_replaced;
+pub use loss::{Acceptance, Claim, Ending};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
 pub use roll_call::LONGEST_LEASE;
 pub use safety::{
-    Anchor, Ballot, Bypass, Ground, Held, Mark, MarkEntry, Past, Pledge, Rules, Trail, Unsafe,
-    VotingRecord,
+    Anchor, Ground, Held, Mark, MarkEntry, Past, Pledge, Rules, Unsafe, VotingRecord,
 };
 pub use succession::LONGEST_LEAVING;
 pub use sync_info::{Reach, SyncInfo};

@@ -7,17 +7,20 @@
 //! It is always a candidate. No leader's block gets a vote meanwhile, so an election comes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Block, BlockBody, BlockHeader, Committee, Epoch, Now, Parameters, SignerSet, Timestamp,
-    ValidatorIndex, Vote,
+    Block, BlockBody, BlockHeader, Commit, Committee, Epoch, Now, Parameters, Rank, SignerSet,
+    Timestamp, ValidatorIndex, Vote, codec,
 };
 
+use crate::Restored;
 use crate::blocks::{Chain, parent_of};
 use crate::dating::{Dating, earliest_child_of};
+use crate::landmarks::Landmarks;
 use crate::view::View;
-use crate::{Restored, Trail};
 
 /// By how many tolerances a proposer dates the block beyond the last deadline.
 const MARGIN: u32 = 4;
@@ -32,14 +35,26 @@ const LONE_CLAIM: Duration = Duration::from_secs(86_400);
 /// A loss that this validator's operator has accepted, and that has not ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Acceptance {
-    /// Its signer's, when it did so.
-    pub trail: Trail,
+    /// The latest timestamp of an ordinary block that its signer had voted for by then, or zero.
+    pub voted_until: Timestamp,
+    /// The commits that its signer has kept (S15).
+    pub landmarks: Arc<[(Epoch, Commit)]>,
     /// Whether a handover since that epoch counts a loss, be that this one or an earlier one.
     pub is_counted: bool,
 }
 
+/// Where the lost blocks had led, as far as a member that has accepted the loss knows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    /// See [`Acceptance::voted_until`]. Its clock has no part in that, since one claim can move the ledger's time.
+    pub voted_until: Timestamp,
+    /// A commit that has replaced its highest certified block, and one that is dated far ahead.
+    #[borsh(deserialize_with = "codec::read_list")]
+    pub landmarks: Vec<Commit>,
+}
+
 /// What ends an acceptance (S16). The driver keeps it, and tells of no acceptance that has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub enum Ending {
     /// Any loss block of this epoch. No member had one when all had shown what they hold.
     LossBlockOf(Epoch),
@@ -55,49 +70,78 @@ pub(crate) struct Acceptances {
     was_open: bool,
     /// Whether any loss block of this epoch is newer than that.
     is_block_new: bool,
-    /// The peers that it does not leave out.
-    called: SignerSet,
-    /// The peers that have accepted one, and where each says that the lost blocks may have led.
-    claims: BTreeMap<ValidatorIndex, Trail>,
+    /// The peers that have accepted one, and how far each says that its signer has voted.
+    claims: BTreeMap<ValidatorIndex, Timestamp>,
+    landmarks: Landmarks,
+    /// The block about which each of them has last shown all that it knows.
+    compared: BTreeMap<ValidatorIndex, Rank>,
     /// The peers that have not. Only one that has forgotten nothing sends a pong.
     deniers: SignerSet,
 }
 
 impl Acceptances {
-    pub fn new(restored: &Restored) -> Self {
-        let (own, called) = (restored.acceptance.clone(), restored.roll_call.clone());
-        Self { was_open: own.is_some(), own, called, ..Self::default() }
-    }
-
-    pub fn on_pong(&mut self, from: ValidatorIndex, claim: Option<Trail>) {
-        if let Some(claim) = claim {
-            self.claims.insert(from, claim);
-            self.deniers.remove(from);
-        } else {
-            self.claims.remove(&from);
-            self.deniers.insert(from);
-        }
+    pub fn new(restored: &Restored, committee: &Committee) -> Self {
+        let own = restored.acceptance.clone();
+        let kept = own.iter().flat_map(|it| it.landmarks.iter());
+        let kept = kept.filter(|(epoch, _)| *epoch == committee.epoch()).map(|(_, it)| it);
+        let landmarks = Landmarks::new(kept, committee);
+        Self { was_open: own.is_some(), own, landmarks, ..Self::default() }
     }
 
     /// S16: says whether it now knows that it has only missed its loss block. It has never voted in this
     /// epoch, so it has forgotten nothing. Its signer may be restored, so every quorum must have a denier too.
     pub fn withdraw_if_answered(&mut self, committee: &Committee) -> bool {
         let is_denied = self.deniers.len() > committee.size() - committee.quorum();
-        self.own
-            .take_if(|it| is_denied && it.is_counted && it.trail.ends_before(committee))
-            .is_some()
-    }
-
-    fn has_heard_all(&self) -> bool {
-        self.called.iter().all(|it| self.claims.contains_key(&it) || self.deniers.contains(it))
+        let earlier = Timestamp(1)..=committee.root_timestamp();
+        let has_missed = |it: &mut Acceptance| it.is_counted && earlier.contains(&it.voted_until);
+        self.own.take_if(|it| is_denied && has_missed(it)).is_some()
     }
 }
 
 impl View {
-    /// Where the lost blocks may have led, if this validator has accepted a loss. Its clock has no
-    /// part in that, since one claim can move the ledger's time.
-    pub fn claim_after_loss(&self) -> Option<&Trail> {
-        self.acceptances.own.as_ref().map(|it| &it.trail)
+    /// What its pongs say, if this validator has accepted a loss.
+    pub fn claim_after_loss(&self) -> Option<Claim> {
+        let Acceptances { own, landmarks, .. } = &self.acceptances;
+        let voted_until = own.as_ref()?.voted_until;
+        // The margin is for clocks that differ.
+        let believed = self.time_by_clock() + LONE_CLAIM / 2;
+        let landmarks = landmarks.shown(self.safety.certified().block, believed);
+        Some(Claim { voted_until, landmarks })
+    }
+
+    /// Takes a pong whose sender's highest block has the rank `shown`. Returns the landmarks that are new.
+    pub fn on_claim(
+        &mut self,
+        from: ValidatorIndex,
+        claim: Option<Claim>,
+        shown: Rank,
+    ) -> Vec<Commit> {
+        let Some(Claim { voted_until, landmarks }) = claim else {
+            self.acceptances.claims.remove(&from);
+            self.acceptances.deniers.insert(from);
+            return Vec::new();
+        };
+        self.acceptances.claims.insert(from, voted_until);
+        self.acceptances.deniers.remove(from);
+        let certified = self.safety.certified();
+        if !self.is_first_loss_block_due(&certified) {
+            return Vec::new();
+        }
+        if shown == certified.block.rank() {
+            self.acceptances.compared.insert(from, shown);
+        }
+        let take = |it| self.acceptances.landmarks.take(it, certified.block, &self.committee);
+        landmarks.into_iter().filter_map(take).map(|it| it.into_inner()).collect()
+    }
+
+    /// S15: whether `peer` has yet to say if its signer knows of a commit that has replaced our highest block.
+    pub fn may_know_more(&self, peer: ValidatorIndex) -> bool {
+        let (Acceptances { claims, compared, .. }, kept) =
+            (&self.acceptances, self.safety.certified());
+        claims.contains_key(&peer)
+            && kept.block.height > self.proven_height()
+            && self.is_first_loss_block_due(&kept)
+            && compared.get(&peer) != Some(&kept.block.rank())
     }
 
     /// S16: call it when the handshake ends. The kept blocks may end with the loss block of an earlier loss.
@@ -134,26 +178,18 @@ impl View {
             && (parent.marks_loss() || (is_accepted && !self.is_loss_refuted()))
     }
 
-    /// What a candidate must extend, if its highest block is `certified`. That is this very block, unless a quorum
-    /// has passed over it in one round (S15). It was then never final, and its orders may have been called expired.
+    fn is_first_loss_block_due(&self, parent: &Vote) -> bool {
+        !parent.marks_loss() && self.is_loss_block_due(parent)
+    }
+
+    /// What a candidate must extend, if its highest block is `certified`. That is this very block, unless a
+    /// lost commit has replaced it (S15). It was then never final, and its orders may have been called expired.
     pub fn parent_of_candidate(&self, certified: Vote, chain: &Chain) -> Option<Vote> {
-        if certified.marks_loss() || !self.is_loss_block_due(&certified) {
-            return Some(certified);
-        }
-        let (Acceptances { own, claims, .. }, committee) = (&self.acceptances, &self.committee);
-        let mut kept = certified;
-        while kept.block.height > self.proven_height() {
-            let (rank, began_at) = (kept.block.rank(), committee.root_timestamp());
-            let rounds_of = |it: &Trail| it.rounds_passing_over(rank, committee.epoch(), began_at);
-            let own = own.as_ref().map(|it| rounds_of(&it.trail)).unwrap_or_default();
-            let mut counts = BTreeMap::<_, usize>::new();
-            for round in claims.values().flat_map(rounds_of).chain(own.iter().copied()) {
-                *counts.entry(round).or_default() += 1;
-            }
-            if counts.values().all(|&it| it < committee.quorum()) {
-                // A restart skips the roll call, and the others who have passed over it may be yet to answer.
-                return (own.is_empty() || self.acceptances.has_heard_all()).then_some(kept);
-            }
+        let (mut kept, committee) = (certified, &self.committee);
+        while self.is_first_loss_block_due(&kept)
+            && kept.block.height > self.proven_height()
+            && self.acceptances.landmarks.replace(kept.block)
+        {
             let parent = parent_of(chain.get((kept.block.height, kept.block.digest))?);
             let is_root = parent.0 == committee.root().height;
             kept = if is_root { Vote::root(committee) } else { chain.get(parent)?.vote() };
@@ -199,17 +235,21 @@ impl View {
             && *block.body() == BlockBody::default()
     }
 
-    /// The highest time that f+1 claims or this validator's clocks have reached, which no liar can
-    /// raise, and all the claims in their order.
+    /// The highest time that f+1 claims, a landmark or this validator's clocks have reached, which no
+    /// liar can raise, and all the claims in their order.
     fn claimed_times(&self) -> Option<(Timestamp, Vec<Timestamp>)> {
-        let all = self.acceptances.claims.values().chain(self.claim_after_loss());
-        let mut times = Vec::from_iter(all.map(|it| it.voted_until));
+        let Acceptances { own, claims, landmarks, .. } = &self.acceptances;
+        let mut times = Vec::from_iter(claims.values().copied());
+        times.extend(own.as_ref().map(|it| it.voted_until));
         times.sort_unstable();
         let shared = *times.iter().rev().nth(self.committee.one_honest() - 1)?;
-        // The ledger's time may still be ahead after an outage, so its lead is added to the date.
+        Some((shared.max(landmarks.time()).max(self.time_by_clock()), times))
+    }
+
+    /// The ledger's time may still be ahead after an outage, so its lead is added to the date.
+    fn time_by_clock(&self) -> Timestamp {
         let kept = self.safety.certified();
-        let by_lead = self.clocks.date + kept.timestamp.since(kept.date());
-        Some((shared.max(by_lead), times))
+        self.clocks.date + kept.timestamp.since(kept.date())
     }
 
     /// The latest deadline of an order in a lost block, if those have `reached` this time. A lost

@@ -11,7 +11,8 @@ use tidewater_protocol::{
     ValidatorIndex, Vote, codec,
 };
 
-use crate::{DoubleProposal, Proposed, SyncInfo, Timeout, Trail};
+use crate::landmarks::Landmarks;
+use crate::{Claim, DoubleProposal, Proposed, SyncInfo, Timeout};
 
 /// A message of the ordering protocol.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,7 +62,7 @@ pub enum Message {
     /// The sender takes this many microseconds to vouch for a batch (L11).
     Delay(u32),
     /// In place of a [`Self::Pong`]: "I have accepted a loss, and the lost blocks may have led here" (S14).
-    PongAfterLoss(Pong, Trail),
+    PongAfterLoss(Pong, Claim),
 }
 
 /// A block, and the proofs that entitle its sender to propose it.
@@ -148,7 +149,7 @@ impl Message {
                 sync_info.is_coherent()
             }
             Self::PongAfterLoss(Pong { sync_info, .. }, claim) => {
-                sync_info.is_coherent() && claim.bypasses.len() <= Trail::MOST_BYPASSES
+                sync_info.is_coherent() && claim.landmarks.len() <= Landmarks::MOST_SHOWN
             }
             Self::Bundles(certificates) => {
                 let is_sound = |Bundle { author, batches, .. }: &Bundle| {

@@ -84,7 +84,9 @@ impl RollCall {
         let open = self.claims.iter().take_while(|_| view.safety.has_blank_mark());
         // A handover may be all that is left of its epoch, and the members must then give it up.
         let lacks_root = move |peer| peer == me && self.held < root;
-        open.filter(move |&(&peer, claim)| lacks_root(peer) || !claim.is_some_and(is_proven))
-            .map(|(&peer, _)| peer)
+        let is_awaited = move |&(&peer, claim): &(_, &Option<_>)| {
+            lacks_root(peer) || !claim.is_some_and(is_proven) || view.may_know_more(peer)
+        };
+        open.filter(is_awaited).map(|(&peer, _)| peer)
     }
 }

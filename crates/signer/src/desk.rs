@@ -5,9 +5,10 @@ use std::path::Path;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ordering::Past;
-use tidewater_protocol::{LinkKey, NetworkId, Statement, ValidatorIndex, ValidatorKey};
+use tidewater_protocol::{Commit, LinkKey, NetworkId, Statement, ValidatorIndex, ValidatorKey};
 
 use crate::files::named_network;
+use crate::landmarks::LandmarkFolder;
 use crate::retirement::Retirements;
 use crate::wire::binds_nothing;
 use crate::{Keys, Marks, Reply, Request, Status, Step};
@@ -17,6 +18,8 @@ pub struct Desk {
     pub(crate) keys: RwLock<Keys>,
     /// Held from a check until its sync.
     pub(crate) marks: Mutex<Marks>,
+    /// No vote waits for this lock.
+    landmarks: Mutex<LandmarkFolder>,
     retirements: Retirements,
     /// The only network to serve, if its operator has named one. Otherwise no key is erased.
     pub(crate) network: Option<NetworkId>,
@@ -27,6 +30,7 @@ impl Desk {
     pub fn new(keys: Keys, marks: Marks) -> Self {
         Self {
             keys: keys.into(),
+            landmarks: marks.landmarks.clone().into(),
             marks: marks.into(),
             retirements: Retirements::default(),
             network: None,
@@ -80,6 +84,19 @@ impl Desk {
                     });
                     replies.push(read.map_or(Reply::DamagedLeftOut, Reply::LeftOut));
                 }
+                (Request::Keep(epoch, commit), key) => {
+                    let record = (network, *epoch, Commit::clone(commit));
+                    // A failure would close the connection, and cost votes.
+                    if let Some(Err(error)) = key.map(|_| self.landmarks.lock().keep(&record)) {
+                        tracing::warn!(%error, "cannot keep a commit");
+                    }
+                    replies.push(Reply::Signatures(Vec::new()));
+                }
+                (Request::Kept(epoch, first), _) => {
+                    let page = self.landmarks.lock().page(network, *epoch, *first);
+                    let page = page.inspect_err(|error| tracing::warn!(%error, "no commits"));
+                    replies.push(Reply::Kept(page.unwrap_or_default()));
+                }
                 (_, None) => return Err(io::Error::other("a handover has retired these keys")),
                 (Request::Prove(message), Some(key)) => {
                     replies.push(Reply::Proof(key.public_key(), key.prove_possession(message)));
@@ -103,7 +120,7 @@ impl Desk {
     ) -> io::Result<Vec<Reply>> {
         let voters = self.keys.read().voters();
         let mut marks = self.marks.lock();
-        let (mut allowed, mut pledges) = (Vec::new(), Vec::new());
+        let (mut allowed, mut votes) = (Vec::new(), Vec::new());
         for request in requests {
             let mut message = None;
             if let (Request::Enter(entry), Some(_)) = (request, &key) {
@@ -113,7 +130,8 @@ impl Desk {
                     }
                     Ok(raised) => {
                         marks.set(network, raised)?;
-                        pledges.extend(entry.pledge.map(|it| (entry.epoch, it)));
+                        let vote = entry.pledge.and_then(|it| it.ordinary_vote());
+                        votes.extend(vote.map(|it| (entry.epoch, it)));
                         message = entry.pledge.map(|pledge| pledge.message(network, entry.epoch));
                     }
                     Err(reason) => tracing::warn!(%reason, "refused to sign"),
@@ -122,8 +140,8 @@ impl Desk {
             allowed.push((marks.get_for(caller, network), message));
         }
         marks.sync()?;
-        for (epoch, pledge) in pledges {
-            marks.on_pledge(network, epoch, pledge);
+        for (epoch, vote) in votes {
+            marks.on_ordinary_vote(network, epoch, vote);
         }
         drop(marks);
         let key = key.map(|it| it.into_signer(ValidatorIndex(0)));

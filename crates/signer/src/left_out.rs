@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ordering::Trail;
 use tidewater_protocol::{Digest, Epoch, Height, NetworkId, Round, SignerSet, Timestamp};
 
 use crate::Keys;
@@ -28,10 +27,10 @@ pub struct LeftOut {
     /// Or before this.
     #[borsh(deserialize_with = "read_if_any")]
     pub lineage: Option<Lineage>,
-    /// Or before this: the network, and where the keys' votes had led there. The signer fills it in.
+    /// Or before this: the network, and how far the keys had voted there. The signer fills it in.
     /// A record without it is an earlier release's, which no loss block ends.
     #[borsh(deserialize_with = "read_if_any")]
-    pub trail: Option<(NetworkId, Trail)>,
+    pub voted_until: Option<(NetworkId, Timestamp)>,
 }
 
 /// What tells a backup that may hold undone blocks from one that cannot.

@@ -24,6 +24,7 @@
 mod desk;
 mod files;
 mod keys;
+mod landmarks;
 mod left_out;
 mod link;
 mod mark_file;

@@ -4,11 +4,12 @@ use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ordering::{Anchor, Mark, Pledge};
-use tidewater_protocol::{Digest, Epoch, LinkKey, NetworkId, Timestamp};
+use tidewater_ordering::{Anchor, Mark};
+use tidewater_protocol::{Digest, Epoch, LinkKey, NetworkId, Timestamp, Vote};
 
 use crate::Keys;
 use crate::files::MARK_FILE;
+use crate::landmarks::LandmarkFolder;
 use crate::left_out::{LeftOut, LeftOutFile};
 use crate::mark_file::{self, MarkFile};
 use crate::time_file::TimeFile;
@@ -50,6 +51,7 @@ pub struct Marks {
     file: MarkFile,
     left_out: LeftOutFile,
     time: TimeFile,
+    pub(crate) landmarks: LandmarkFolder,
     synced: Record,
     newest: Record,
     /// Names every loss that this process finds. What was signed during an earlier one is unknown.
@@ -84,7 +86,8 @@ impl Marks {
         if let Some((network, mark)) = synced.marks.first() {
             time.raise(*network, mark.voted_until());
         }
-        Ok(Self { file, left_out, time, synced, newest, loss, voted_in: None, clearance: None })
+        let (landmarks, voted_in, clearance) = (LandmarkFolder::of(folder), None, None);
+        Ok(Self { file, left_out, time, landmarks, synced, newest, loss, voted_in, clearance })
     }
 
     /// Gives a new signer's folder the marks in `file`, which a validator wrote with the secret
@@ -166,9 +169,8 @@ impl Marks {
         if !self.may_accept_loss(network) {
             return Err(io::Error::other("it still has its mark"));
         }
-        self.time.drop_ballot();
-        self.left_out
-            .write(&LeftOut { trail: Some((network, self.time.get(network))), ..left_out.clone() })
+        let voted_until = Some((network, self.time.get(network)));
+        self.left_out.write(&LeftOut { voted_until, ..left_out.clone() })
     }
 
     pub(crate) fn left_out(&self, network: NetworkId) -> io::Result<Option<LeftOut>> {
@@ -192,25 +194,16 @@ impl Marks {
         Ok(())
     }
 
-    /// Notes that a pledge is synced.
-    pub(crate) fn on_pledge(&mut self, network: NetworkId, epoch: Epoch, pledge: Pledge) {
-        if pledge.is_ordinary_vote() {
-            self.on_ordinary_vote(network, epoch, pledge);
-        } else if let Pledge::CommitVote(_) = pledge {
-            self.time.note_commit_vote(network, epoch, pledge);
-        }
-    }
-
     /// Notes that a vote for an ordinary block is synced. An acceptance can outlast its epoch, and only
     /// such a vote shows that it has ended (S16).
     ///
     /// An earlier release's record names no network, so the others' marks must be beyond that too.
-    fn on_ordinary_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Pledge) {
-        self.time.note_vote(network, epoch, vote);
+    pub(crate) fn on_ordinary_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Vote) {
+        self.time.note_vote(network, epoch, vote.timestamp);
         if self.voted_in.replace(epoch) != Some(epoch)
             && let Ok(Some(record)) = self.left_out.read()
             && record.epoch < epoch
-            && (record.trail.is_some_and(|(it, _)| it == network)
+            && (record.voted_until.is_some_and(|(it, _)| it == network)
                 || Some(record.epoch) < self.synced.lowest_epoch())
             && let Err(error) = self.left_out.remove()
         {

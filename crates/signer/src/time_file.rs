@@ -1,4 +1,4 @@
-//! The keys' [`Trail`], which tells a loss block what the lost blocks can have answered (S14, S15).
+//! The latest timestamp among the keys' votes for ordinary blocks, which dates a loss block (S14).
 //!
 //! It has a file of its own, because operators give up or delete the mark just before it is needed.
 //! No vote waits for a sync of it. One that is damaged counts as none.
@@ -9,19 +9,17 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
-use tidewater_ordering::{Ballot, Pledge, Trail};
 use tidewater_protocol::{Digest, Epoch, NetworkId, Timestamp, codec};
 
 const FILE: &str = "signer.time";
 /// The file trails the votes of an epoch by less than this, which a loss block's margin covers.
 const STEP: Duration = Duration::from_secs(1);
 
-type Record = (NetworkId, Trail);
+type Record = (NetworkId, Timestamp);
 
 pub(crate) struct TimeFile {
     path: PathBuf,
     record: Option<Record>,
-    ballot: Ballot,
     /// The vote that this process has last written it for.
     written: Option<(NetworkId, Epoch, Timestamp)>,
 }
@@ -32,31 +30,18 @@ impl TimeFile {
         let read = |bytes: Vec<u8>| <(Record, Digest)>::deserialize(&mut &bytes[..]).ok();
         let found = fs::read(&path).ok().and_then(read);
         let record = found.filter(|(it, sum)| *sum == Digest::of(FILE, it)).map(|(it, _)| it);
-        Self { path, record, ballot: Ballot::default(), written: None }
+        Self { path, record, written: None }
     }
 
-    pub(crate) fn get(&self, network: NetworkId) -> Trail {
-        let own = self.record.as_ref().filter(|(it, _)| *it == network);
-        own.map(|(_, trail)| trail.clone()).unwrap_or_default()
-    }
-
-    fn trail_in(&mut self, network: NetworkId) -> (&mut Trail, &mut Ballot) {
-        if self.record.take_if(|(it, _)| *it != network).is_some() {
-            self.drop_ballot();
-        }
-        (&mut self.record.get_or_insert_with(|| (network, Trail::default())).1, &mut self.ballot)
-    }
-
-    /// After a loss, its round may come again with other blocks.
-    pub(crate) fn drop_ballot(&mut self) {
-        self.ballot = Ballot::default();
+    /// Zero if it knows of no vote.
+    pub(crate) fn get(&self, network: NetworkId) -> Timestamp {
+        self.record.filter(|(it, _)| *it == network).map(|(_, time)| time).unwrap_or_default()
     }
 
     /// Takes a vote for an ordinary block.
-    pub(crate) fn note_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Pledge) {
-        let (trail, ballot) = self.trail_in(network);
-        trail.note(ballot, epoch, vote);
-        let time = trail.voted_until;
+    pub(crate) fn note_vote(&mut self, network: NetworkId, epoch: Epoch, time: Timestamp) {
+        let time = time.max(self.get(network));
+        self.record = Some((network, time));
         let is_near = |(it, of, at)| (it, of) == (network, epoch) && time.since(at) < STEP;
         if !self.written.is_some_and(is_near) {
             self.written = Some((network, epoch, time));
@@ -64,18 +49,10 @@ impl TimeFile {
         }
     }
 
-    pub(crate) fn note_commit_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Pledge) {
-        if let Some((_, trail)) = self.record.as_mut().filter(|(it, _)| *it == network)
-            && trail.note(&mut self.ballot, epoch, vote)
-        {
-            self.write();
-        }
-    }
-
     /// Takes the time of a vote that only the mark may have kept.
     pub(crate) fn raise(&mut self, network: NetworkId, time: Timestamp) {
-        if time > self.get(network).voted_until {
-            self.trail_in(network).0.voted_until = time;
+        if time > self.get(network) {
+            self.record = Some((network, time));
             self.write();
         }
     }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BytesMut};
 use tidewater_ordering::{Anchor, Mark, MarkEntry};
 use tidewater_protocol::{
-    CommitVote, Epoch, Kind, LinkKey, NetworkId, Signature, ValidatorPublicKey, codec,
+    Commit, CommitVote, Epoch, Kind, LinkKey, NetworkId, Signature, ValidatorPublicKey, codec,
 };
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
@@ -48,6 +48,10 @@ pub enum Request {
     LeftOut,
     /// Sign this for a block that is final, if the mark is that of an accepted loss in this epoch (S12).
     SignFinal(Epoch, CommitVote),
+    /// Keep this commit, in case the network loses it (S15).
+    Keep(Epoch, Box<Commit>),
+    /// Tell the kept commits of this epoch and later ones, from this number on.
+    Kept(Epoch, u64),
 }
 
 /// What a signer answers.
@@ -65,6 +69,8 @@ pub enum Reply {
     LeftOut(Option<LeftOut>),
     /// A loss has been accepted in some epoch, but the record of that cannot be read.
     DamagedLeftOut,
+    /// Some kept commits with their numbers, oldest first. None means that there are no more.
+    Kept(#[borsh(deserialize_with = "codec::read_list")] Vec<(u64, Epoch, Commit)>),
 }
 
 /// What a signer holds.
@@ -90,9 +96,7 @@ impl Reply {
         match self {
             Self::Status(_, signature) => Vec::from_iter(signature),
             Self::Signatures(signatures) => signatures,
-            Self::Proof(..) | Self::Failure(_) | Self::LeftOut(_) | Self::DamagedLeftOut => {
-                Vec::new()
-            }
+            _ => Vec::new(),
         }
     }
 }

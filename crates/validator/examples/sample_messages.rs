@@ -117,7 +117,7 @@ impl Story {
             leader_round_trip_us: Some(90_000),
             asks_for_closing: true,
         };
-        let trail = ordering::Trail { voted_until: START, bypasses: Vec::new() };
+        let claim = ordering::Claim { voted_until: START, landmarks: Vec::new() };
         let messages = [
             Ordering::Proposal(Proposal { ticket: Some(proposal.signature), ..proposal.clone() }),
             Ordering::Vote(self.signed(vote)),
@@ -129,7 +129,7 @@ impl Story {
             Ordering::Statement { statement, own },
             Ordering::Ping(START),
             Ordering::Pong(pong.clone()),
-            Ordering::PongAfterLoss(pong, trail),
+            Ordering::PongAfterLoss(pong, claim),
             Ordering::Fetch(Fetch { height: block.height, digest: block.digest, above: Height(0) }),
             Ordering::Blocks(vec![self.block.clone()]),
             Ordering::Rival(rival),

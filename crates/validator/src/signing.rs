@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use tidewater_ordering::{self as ordering, Anchor, Mark, MarkEntry, Past};
 use tidewater_protocol::{
-    Bundle, CommitVote, Committee, Epoch, Handover, ResultsVote, SealVote, Signature, Signer,
-    Uptime, ValidatorIndex,
+    Bundle, Commit, CommitVote, Committee, Epoch, Handover, ResultsVote, SealVote, Signature,
+    Signer, Uptime, ValidatorIndex,
 };
 
 /// Statements to sign. They come back in an [`Input::Signed`](crate::Input).
@@ -25,6 +25,8 @@ pub enum Unsigned {
     Handover(Box<Handover>),
     /// For a block that is final already (S12).
     Final(CommitVote),
+    /// Nothing, but the signer must keep this commit (S15). It does not come back.
+    Landmark(Box<Commit>),
     /// Nothing, but these askers' polls wait for the mark to be read (C9). They come back only
     /// after any [`Contact`] that this brings.
     Polls(BTreeMap<ValidatorIndex, Uptime>),
@@ -34,7 +36,7 @@ impl Unsigned {
     /// The bytes to sign.
     pub fn messages(&self, committee: &Committee) -> Vec<Vec<u8>> {
         match self {
-            Self::MarkEntry(_, None) | Self::Polls(_) => Vec::new(),
+            Self::MarkEntry(_, None) | Self::Landmark(_) | Self::Polls(_) => Vec::new(),
             Self::MarkEntry(_, Some(it)) | Self::Ordering(it) => {
                 Vec::from_iter(it.message(committee))
             }

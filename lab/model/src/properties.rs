@@ -1,8 +1,7 @@
 //! What must hold in every state, and what the search must come upon in some.
 
 use stateright::{Expectation, Property};
-use tidewater_ordering::{Ballot, Ground, Pledge, Timeout, Trail};
-use tidewater_protocol::{CommitVote, Epoch, Timestamp};
+use tidewater_ordering::is_replaced;
 
 use crate::block::Block;
 use crate::world::{Validator, World};
@@ -19,16 +18,24 @@ pub fn all() -> Vec<Property<Search>> {
         Property::always("nobody votes twice for one rank", |_, world: &World| {
             !world.honest.iter().any(has_voted_twice)
         }),
-        // S15. Those who pass over a block in one round also make a block of it final.
-        Property::always("no quorum passes over what a final block extends", |search, world| {
-            !holds_for_final(search, world, |last, certified| {
-                let mut kept = certified.iter().filter(|&&it| last.extends(it));
-                is_plain(search) && kept.any(|&it| is_passed_over(world, it, last))
+        Property::always("no later candidate passes over a final block", |search, world| {
+            !holds_for_final(search, world, |last, _| {
+                let passes_over =
+                    |it: &Block| it.round() > last.round() && it.parent().rank() < last.rank();
+                is_plain(search) && world.blocks().iter().any(passes_over)
             })
         }),
-        Property::sometimes("a quorum passes over a certified block", |search, world| {
+        // S15. A commit tells of each certified block whether it can be final.
+        Property::always("a commit replaces just what it conflicts with", |search, world| {
+            !holds_for_final(search, world, |last, certified| {
+                let conflicts = |it: Block| !last.extends(it) && !it.extends(last);
+                is_plain(search)
+                    && certified.iter().any(|&it| is_replaced_by(last, it) != conflicts(it))
+            })
+        }),
+        Property::sometimes("a commit replaces a certified block", |search, world| {
             holds_for_final(search, world, |last, certified| {
-                certified.iter().any(|&it| is_passed_over(world, it, last))
+                certified.iter().any(|&it| is_replaced_by(last, it))
             })
         }),
         Property::sometimes("commit after a handover", |search, world| {
@@ -78,30 +85,15 @@ fn holds_for_final(
     covered.is_some_and(|last| test(last, &world.certified(bounds.flaw)))
 }
 
-/// The other searches differ only in what a validator forgets, and its signer's trail outlasts that.
+/// In the other searches a validator may forget its QC, or a rule is broken.
 fn is_plain(Search(bounds): &Search) -> bool {
     bounds.faults == Faults::Traitor && bounds.flaw.is_none()
 }
 
-/// Whether honest trails and a traitor's word would keep a loss block from extending `block`.
-/// The search has commit votes only for `watched`.
-fn is_passed_over(world: &World, block: Block, watched: Block) -> bool {
-    let passes_over = |validator: &&Validator| {
-        let (mut trail, mut ballot) = (Trail::default(), Ballot::default());
-        let is_candidate = |it: &&Block| {
-            it.round() == watched.round() && it.parent().vote().next_round() != it.round()
-        };
-        for voted in validator.votes.iter().filter(is_candidate) {
-            let parent = voted.parent();
-            let timeout = Timeout { round: voted.round() - 1, highest: parent.rank() };
-            let ground = Ground::Recovery { parent: parent.vote(), timeout };
-            trail.note(&mut ballot, Epoch(0), Pledge::Vote(voted.vote(), parent.digest(), ground));
-        }
-        trail.note(&mut ballot, Epoch(0), Pledge::CommitVote(CommitVote(watched.vote().block)));
-        validator.has_commit_voted
-            && !trail.rounds_passing_over(block.rank(), Epoch(0), Timestamp(0)).is_empty()
-    };
-    world.honest.iter().filter(passes_over).count() >= 2
+/// Whether the commit of `last` and its ancestors would keep a loss block from extending `block`.
+fn is_replaced_by(last: Block, block: Block) -> bool {
+    let finals = std::iter::successors(Some(last), |it| Some(it.parent()));
+    is_replaced(block.vote().block, finals.take(last.height() as usize).map(|it| it.vote().block))
 }
 
 fn has_voted_twice(Validator { votes, .. }: &Validator) -> bool {

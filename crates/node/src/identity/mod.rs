@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_ordering::{Acceptance, Ending, Trail};
+use tidewater_ordering::{Acceptance, Ending};
 use tidewater_protocol::{
     Committee, Configuration, Digest, Epoch, Epochs, Genesis, LinkKey, SignerSet, ValidatorIndex,
 };
@@ -30,8 +30,8 @@ pub(crate) struct Identity {
     pub(crate) founders: Arc<Committee>,
     pub(crate) keyring: Keyring,
     loss: Option<AcceptedLoss>,
-    /// Where the signer's votes had led by then (S14). Only the signer can tell that it has not ended long ago.
-    trail: Option<Trail>,
+    /// What the signer knows of the lost blocks (S14, S15). Only the signer can tell that it has not ended long ago.
+    acceptance: Option<Acceptance>,
     /// What ends it. See [`AcceptedLoss::note_of`].
     note: Mutex<String>,
     data: PathBuf,
@@ -45,8 +45,8 @@ pub(crate) struct Recalled {
     is_damaged: bool,
     /// Whether the signer has none. It drops its record once it has voted as usual in a later epoch.
     is_over: bool,
-    /// See [`Identity::trail`].
-    trail: Option<Trail>,
+    /// See [`Identity::acceptance`].
+    acceptance: Option<Acceptance>,
 }
 
 /// This validator's place in one epoch.
@@ -95,7 +95,7 @@ impl Identity {
         let opening = OpeningFile::open(config, &genesis, !has_run_before)?;
         let loss = AcceptedLoss::read(&config.data);
         let (note, data) = (AcceptedLoss::read_note(&config.data).into(), config.data.clone());
-        Ok((Self { genesis, founders, keyring, loss, trail: None, note, data }, opening))
+        Ok((Self { genesis, founders, keyring, loss, acceptance: None, note, data }, opening))
     }
 
     /// Gives a folder that is about to be rebuilt the loss that its archive knows of.
@@ -123,11 +123,11 @@ impl Identity {
     ) -> Result<(Recalled, Option<LateRecall>), NodeError> {
         self.take_up_loss(config, store, archive)?;
         let seat = self.seat_of(store);
-        let is_damaged = match AcceptedLoss::recall_with_trail(custody, &seat) {
+        let is_damaged = match AcceptedLoss::recall_with_acceptance(custody, &seat) {
             Ok(recalled) => {
-                let (is_over, (loss, trail)) = (recalled.is_none(), recalled.unzip());
-                let trail = trail.flatten();
-                return Ok((Recalled { is_over, loss, is_damaged: false, trail }, None));
+                let (is_over, (loss, acceptance)) = (recalled.is_none(), recalled.unzip());
+                let acceptance = acceptance.flatten();
+                return Ok((Recalled { is_over, loss, is_damaged: false, acceptance }, None));
             }
             Err(error) => matches!(error, NodeError::DamagedLossRecord),
         };
@@ -137,7 +137,7 @@ impl Identity {
         let archived = is_due.then(|| AcceptedLoss::archived(self, archive)).flatten();
         let archived = archived.filter(|it| it.holds_in(&seat));
         let late = LateRecall::new(seat, archived.clone().or(self.loss.clone()));
-        let recalled = Recalled { loss: archived, is_damaged, is_over: false, trail: None };
+        let recalled = Recalled { loss: archived, is_damaged, is_over: false, acceptance: None };
         Ok((recalled, (!is_damaged).then_some(late)))
     }
 
@@ -162,14 +162,14 @@ impl Identity {
         if let Some((signers, own)) = recalled.loss.as_ref().zip(self.loss.as_ref())
             && signers.is_older_than(own, &self.seat_of(store).epochs)
         {
-            (recalled.loss, recalled.trail) = (None, None);
+            (recalled.loss, recalled.acceptance) = (None, None);
         }
         if let Some(loss) = recalled.loss.filter(|it| self.loss.as_ref() != Some(it)) {
             self.check_folder(&loss, config, store, archive)?;
             loss.write(&config.data)?;
             self.loss = Some(loss);
         }
-        self.trail = recalled.trail.or(recalled.is_damaged.then(Trail::default));
+        self.acceptance = recalled.acceptance.or(recalled.is_damaged.then(Acceptance::default));
         // The records that are left may all be those of an earlier loss.
         if recalled.is_damaged
             && !self.seat_of(store).committee.configuration().rules().losses_end_epochs
@@ -237,8 +237,8 @@ impl Identity {
         let is_open = |it: &&AcceptedLoss| {
             it.has_loss_block(&epochs) && !it.has_ended(&self.note.lock(), &epochs)
         };
-        let acceptance = (self.trail.clone().zip(self.loss.as_ref().filter(is_open)))
-            .map(|(trail, it)| Acceptance { trail, is_counted: it.is_counted_in(&epochs) });
+        let acceptance = (self.acceptance.clone().zip(self.loss.as_ref().filter(is_open)))
+            .map(|(own, it)| Acceptance { is_counted: it.is_counted_in(&epochs), ..own });
         let seat =
             Seat { me, caller, epochs, committee, keys, loss, left_out, acceptance, later_loss };
         let holds = |it: &AcceptedLoss| it.holds_in(&seat) || seat.acceptance.is_some();

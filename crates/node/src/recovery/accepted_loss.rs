@@ -10,9 +10,9 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_history::Archive;
-use tidewater_ordering::{Ending, Trail};
+use tidewater_ordering::{self as ordering, Ending};
 use tidewater_protocol::{
-    Configuration, Digest, Epoch, Epochs, Handover, Rank, SignerSet, Timestamp,
+    Commit, Configuration, Digest, Epoch, Epochs, Handover, Rank, SignerSet, Timestamp,
 };
 use tidewater_replica::Undone;
 use tidewater_setup::{InFile, parse_file, write_file};
@@ -237,7 +237,7 @@ impl AcceptedLoss {
             drop_id: self.drop_id,
             acceptance: self.acceptance,
             lineage: self.lineage.clone(),
-            trail: None,
+            voted_until: None,
         });
         custody.call(seat.committee.network(), &seat.keys, &request)?;
         Ok(())
@@ -245,14 +245,24 @@ impl AcceptedLoss {
 
     /// The signer's copy.
     pub(crate) fn recall(custody: &Custody, seat: &Seat) -> Result<Option<Self>, NodeError> {
-        Ok(Self::recall_with_trail(custody, seat)?.map(|(loss, _)| loss))
+        Ok(Self::recall_with_time(custody, seat)?.map(|(loss, _)| loss))
     }
 
-    /// With where the signer's votes had led, unless an earlier release wrote it.
-    pub(crate) fn recall_with_trail(
+    /// With what the signer knows of the lost blocks, unless an earlier release wrote it.
+    pub(crate) fn recall_with_acceptance(
         custody: &Custody,
         seat: &Seat,
-    ) -> Result<Option<(Self, Option<Trail>)>, NodeError> {
+    ) -> Result<Option<(Self, Option<ordering::Acceptance>)>, NodeError> {
+        let Some((loss, time)) = Self::recall_with_time(custody, seat)? else { return Ok(None) };
+        let Some(voted_until) = time else { return Ok(Some((loss, None))) };
+        let landmarks = recall_landmarks(custody, seat)?.into();
+        Ok(Some((loss, Some(ordering::Acceptance { voted_until, landmarks, is_counted: false }))))
+    }
+
+    fn recall_with_time(
+        custody: &Custody,
+        seat: &Seat,
+    ) -> Result<Option<(Self, Option<Timestamp>)>, NodeError> {
         Ok(match custody.call(seat.committee.network(), &seat.keys, &Request::LeftOut)? {
             Reply::LeftOut(Some(LeftOut {
                 handover,
@@ -260,11 +270,11 @@ impl AcceptedLoss {
                 drop_id,
                 acceptance,
                 lineage,
-                trail,
+                voted_until,
                 ..
             })) => Some((
                 Self { handover, left_out: members, drop_id, acceptance, lineage },
-                trail.map(|(_, it)| it),
+                voted_until.map(|(_, it)| it),
             )),
             Reply::DamagedLeftOut => return Err(NodeError::DamagedLossRecord),
             _ => None,
@@ -385,6 +395,22 @@ impl LateRecall {
             ))),
         }
     }
+}
+
+/// The commits that the signer has kept since the folder's epoch began (S15).
+fn recall_landmarks(custody: &Custody, seat: &Seat) -> Result<Vec<(Epoch, Commit)>, NodeError> {
+    let (mut all, mut first) = (Vec::new(), 0);
+    let ask = |first| {
+        let request = Request::Kept(seat.committee.epoch(), first);
+        custody.call(seat.committee.network(), &seat.keys, &request)
+    };
+    while let Reply::Kept(page) = ask(first)?
+        && let Some(&(last, ..)) = page.last()
+    {
+        first = last.saturating_add(1);
+        all.extend(page.into_iter().map(|(_, epoch, commit)| (epoch, commit)));
+    }
+    Ok(all)
 }
 
 fn read_object(identity: &Identity, archive: &dyn Objects) -> Option<Bytes> {

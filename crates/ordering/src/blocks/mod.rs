@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Block, BlockRef, Commit, CommitCertificate, Height, QuorumCertificate, Recipients, SignerSet,
-    Uptime, ValidatorIndex, Verified,
+    Uptime, ValidatorIndex, Verified, Vote,
 };
 
 use self::chain::KEPT_BLOCKS;
 pub(crate) use self::chain::{BatchKey, BlockKey, Chain, Gap, key_of, parent_of};
 use self::fetcher::BlockFetcher;
+use crate::landmarks::landmark_in;
 use crate::outbox::Outbox;
 use crate::timing::MAX_UNCERTIFIED;
 use crate::view::View;
@@ -214,12 +215,16 @@ impl BlockStore {
                 }
             }
         }
-        let blocks = self.chain.commit(tip.height);
+        let last = self.chain.committed();
+        let last = self.chain.get((last.height, last.digest)).map(|it| it.vote());
+        let commit = Commit { blocks: self.chain.commit(tip.height), proof };
+        let landmark = landmark_in(&commit, &last.unwrap_or_else(|| Vote::root(&view.committee)));
+        landmark.into_iter().for_each(|it| out.push(Action::Keep(it)));
         if view.safety.fence().is_some_and(|fence| tip.round > fence) {
             self.rejoined_at.get_or_insert(tip.height);
         }
         self.ask_for_help_at = None;
-        out.push(Action::Commit(Verified::assume(Commit { blocks, proof })));
+        out.push(Action::Commit(Verified::assume(commit)));
         true
     }
 

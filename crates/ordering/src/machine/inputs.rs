@@ -11,7 +11,7 @@ use tidewater_protocol::{
 use super::{Ordering, own_claim};
 use crate::blocks::BatchKey;
 use crate::job::Finding;
-use crate::{Action, DoubleProposal, Message, Outcome, Pong, Proposal, SyncInfo, Trail, Unsigned};
+use crate::{Action, Claim, DoubleProposal, Message, Outcome, Pong, Proposal, SyncInfo, Unsigned};
 
 impl Ordering {
     /// Takes a message that is known to come from `from`.
@@ -242,17 +242,18 @@ impl Ordering {
             asks_for_closing: self.timeouts.has_anyone_given_up(),
         };
         let answer = match self.view.claim_after_loss() {
-            Some(claim) => Message::PongAfterLoss(pong, claim.clone()),
+            Some(claim) => Message::PongAfterLoss(pong, claim),
             None => Message::Pong(pong),
         };
         self.out.send(Recipients::One(from), answer);
     }
 
-    fn on_pong(&mut self, from: ValidatorIndex, pong: Pong, claim: Option<Trail>) {
+    fn on_pong(&mut self, from: ValidatorIndex, pong: Pong, claim: Option<Claim>) {
         if !self.view.peers.on_pong(from, &pong, self.view.now) {
             return;
         }
-        self.view.acceptances.on_pong(from, claim);
+        let learned = self.view.on_claim(from, claim, pong.sync_info.certified_rank());
+        learned.into_iter().for_each(|it| self.out.push(Action::Keep(it)));
         if self.view.acceptances.withdraw_if_answered(&self.view.committee) {
             self.roll_call.call_off();
         }

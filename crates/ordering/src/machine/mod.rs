@@ -97,7 +97,7 @@ impl Ordering {
             timing: Timing::new(config, &committee),
             peers,
             suspects: Bans::new(BAN),
-            acceptances: Acceptances::new(&restored),
+            acceptances: Acceptances::new(&restored, &committee),
             committee,
         };
         let mut votes = VoteCollector::new(&view.committee);

@@ -35,9 +35,10 @@ impl Pledge {
         }
     }
 
-    /// Whether it is a vote for a new block that marks no loss. No open acceptance allows one (S14).
-    pub fn is_ordinary_vote(&self) -> bool {
-        matches!(self, Self::Vote(vote, _, ground) if *ground != Ground::Final && !vote.marks_loss())
+    /// The vote, if it is for a new block that marks no loss. No open acceptance allows one (S14).
+    pub fn ordinary_vote(&self) -> Option<Vote> {
+        let Self::Vote(vote, _, ground) = *self else { return None };
+        (ground != Ground::Final && !vote.marks_loss()).then_some(vote)
     }
 
     fn bind(self, rules: &mut Rules) -> Result<(), Unsafe> {

@@ -7,7 +7,6 @@
 mod mark;
 mod memory;
 mod rules;
-mod trail;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,7 +20,6 @@ use tidewater_protocol::{
 pub use mark::{Anchor, Mark, MarkEntry, Pledge};
 pub use memory::Past;
 pub use rules::{Ground, Rules, Unsafe};
-pub use trail::{Ballot, Bypass, Trail};
 
 use crate::{Proposal, Reach, SyncInfo, Timeout, TimeoutCertificate};
 

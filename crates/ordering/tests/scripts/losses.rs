@@ -3,24 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ordering::{Acceptance, Bypass, Ending, LONGEST_LEASE, Message, Trail};
-use tidewater_protocol::{Block, Epoch, Height, Parameters, Rank, Timestamp, ValidatorIndex};
+use tidewater_ordering::{Acceptance, Claim, Ending, LONGEST_LEASE, Message};
+use tidewater_protocol::{Block, Epoch, Height, Parameters, Timestamp, ValidatorIndex};
 
 use crate::network::{Network, ms};
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
-fn trail_until(voted_until: Timestamp) -> Trail {
-    Trail { voted_until, ..Trail::default() }
+fn voted_until(voted_until: Timestamp) -> Acceptance {
+    Acceptance { voted_until, ..Acceptance::default() }
 }
 
 /// Restarts these members with an acceptance, each with how far its signer had voted.
 fn accept(network: &mut Network, acceptors: &[(u16, Timestamp)]) {
     acceptors.iter().for_each(|&(index, _)| network.crash(index));
     network.run(ms(100));
-    for &(index, voted_until) in acceptors {
-        network.node_mut(index).acceptance =
-            Some(Acceptance { trail: trail_until(voted_until), is_counted: false });
+    for &(index, time) in acceptors {
+        network.node_mut(index).acceptance = Some(voted_until(time));
         network.start(index);
     }
 }
@@ -29,7 +28,7 @@ fn loss_block(network: &Network) -> Option<Arc<Block>> {
     network.log.iter().find(|it| it.header().marks_loss()).cloned()
 }
 
-fn wait_for_loss_block(network: &mut Network) -> Arc<Block> {
+pub fn wait_for_loss_block(network: &mut Network) -> Arc<Block> {
     network.within(ms(10_000), |network| loss_block(network).is_some());
     loss_block(network).unwrap()
 }
@@ -67,10 +66,10 @@ fn s14_it_is_beyond_what_f_plus_one_signers_have_voted_for_and_no_lone_claim_mov
 #[test]
 fn s14_liars_that_claim_a_loss_bring_no_loss_block_about() {
     let mut network = Network::local(7);
-    let claim = network.now + HOUR;
+    let claim = Claim { voted_until: network.now + HOUR, ..Claim::default() };
     network.meddle(move |letter| {
         if let (0..2, Message::Pong(pong)) = (letter.from, &letter.message) {
-            letter.message = Message::PongAfterLoss(pong.clone(), trail_until(claim));
+            letter.message = Message::PongAfterLoss(pong.clone(), claim.clone());
         }
     });
     for _ in 0..2 {
@@ -119,15 +118,15 @@ fn s14_one_signer_that_has_kept_its_time_is_enough() {
     assert!(wait_for_loss_block(&mut network).timestamp() > ahead);
 }
 
-/// Restarts all but `absent` with these trails, and with a roll call.
-fn accept_with(network: &mut Network, absent: &[u16], trail_of: impl Fn(u16) -> Trail) {
+/// Restarts all but `absent` with these acceptances, and with a roll call.
+pub fn accept_with(network: &mut Network, absent: &[u16], of: impl Fn(u16) -> Acceptance) {
     network.running().into_iter().for_each(|index| network.crash(index));
     network.heal();
     network.run(ms(100));
     let present = Vec::from_iter(network.everyone().into_iter().filter(|it| !absent.contains(it)));
     for &index in &present {
         let node = network.node_mut(index);
-        node.acceptance = Some(Acceptance { trail: trail_of(index), is_counted: false });
+        node.acceptance = Some(of(index));
         node.roll_call =
             present.iter().filter(|&&it| it != index).map(|&it| ValidatorIndex(it)).collect();
         network.start(index);
@@ -135,43 +134,11 @@ fn accept_with(network: &mut Network, absent: &[u16], trail_of: impl Fn(u16) -> 
     }
 }
 
-/// Whether the loss block undoes a certified block, if each member claims to have passed over it
-/// in a round so much later.
-fn is_undone(rounds_later: [Option<u64>; 4]) -> bool {
-    let mut network = Network::local(4);
-    network.run(ms(2_000));
-    network.order_within(ms(1_000), 0);
-    network.run(ms(50));
-    let (kept, timestamp) = (network.log.last().unwrap().reference().rank(), network.now);
-    network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
-    let batch = network.offer(0);
-    network.run(ms(300));
-    let certified = network.sync_info(0).certified_rank();
-    assert!(certified > kept && !network.is_ordered(&batch));
-
-    let bypass =
-        |later| Bypass { epoch: Epoch(0), round: certified.round + later, timestamp, parent: kept };
-    let bypasses = |index| Vec::from_iter(rounds_later[usize::from(index)].map(bypass));
-    accept_with(&mut network, &[], |it| Trail { bypasses: bypasses(it), ..Trail::default() });
-    let (block, is_undone) = (wait_for_loss_block(&mut network), !network.is_ordered(&batch));
-    let parent: Rank = if is_undone { kept } else { certified };
-    assert_eq!(block.height(), parent.height.next());
-    is_undone
-}
-
-#[test]
-fn s15_a_certified_block_is_undone_only_if_a_quorum_has_passed_over_it_in_one_round() {
-    for count in 0..=4 {
-        assert_eq!(is_undone([0, 1, 2, 3].map(|it| (it < count).then_some(3))), count >= 3);
-    }
-    assert!(!is_undone([3, 3, 4, 4].map(Some)));
-}
-
 #[test]
 fn s11_nothing_is_signed_while_a_member_that_is_left_out_may_give_receipts() {
     for (absent, waits) in [(&[][..], false), (&[0], true)] {
         let mut network = Network::local(4);
-        accept_with(&mut network, absent, |_| Trail::default());
+        accept_with(&mut network, absent, |_| Acceptance::default());
         let lease = LONGEST_LEASE + 3 * network.keys.committee.parameters().max_clock_skew();
         let wait = network.within(ms(20_000), |network| loss_block(network).is_some());
         assert_eq!(wait > lease, waits);
@@ -182,7 +149,7 @@ fn s11_nothing_is_signed_while_a_member_that_is_left_out_may_give_receipts() {
 fn s16_a_loss_block_that_was_kept_ends_no_later_acceptance_whatever_the_clocks_and_signers_say() {
     let mut network = Network::local(4);
     for ending in [Some(Ending::LossBlockOf(Epoch(0))), None] {
-        accept_with(&mut network, &[], |_| Trail::default());
+        accept_with(&mut network, &[], |_| Acceptance::default());
         network.within(ms(10_000), Network::have_all_rejoined);
         assert!(loss_block(&network).is_some());
         assert!((0..4).all(|index| network.machine(index).status().ending == ending));
@@ -196,7 +163,7 @@ fn s14_one_fast_clock_does_not_move_the_loss_block() {
     network.everyone().into_iter().for_each(|index| network.crash(index));
     network.run(8 * HOUR);
     (0..3).for_each(|index| network.node_mut(index).clock_lag = 8 * HOUR);
-    accept_with(&mut network, &[], |_| Trail::default());
+    accept_with(&mut network, &[], |_| Acceptance::default());
     let block = wait_for_loss_block(&mut network);
     assert!(block.timestamp() < network.now - 7 * HOUR, "{block:?}");
 }
@@ -206,7 +173,7 @@ fn s14_a_lone_claim_counts_up_to_a_day_and_no_further() {
     for (lead, counts) in [(24 * HOUR - ms(60_000), true), (24 * HOUR + ms(60_000), false)] {
         let mut network = Network::local(4);
         let (now, claim) = (network.now, network.now + lead);
-        accept_with(&mut network, &[], |it| trail_until(if it == 0 { claim } else { now }));
+        accept_with(&mut network, &[], |it| voted_until(if it == 0 { claim } else { now }));
         let timestamp = wait_for_loss_block(&mut network).timestamp();
         assert_eq!((timestamp > claim, timestamp > now + HOUR), (counts, counts));
     }

@@ -3,12 +3,12 @@ use std::fs::{self, File};
 use tempfile::TempDir;
 use tidewater_ordering::{Ground, MarkEntry, Past, Pledge, Timeout};
 use tidewater_protocol::{
-    BlockDigest, BlockRef, Digest, Epoch, Height, LinkKey, Rank, Round, ValidatorIndex, Vote,
+    BlockDigest, BlockRef, Digest, Epoch, Height, LinkKey, Rank, Round, Vote,
 };
 use tidewater_testkit::TestNetwork;
 
 use super::*;
-use crate::{Acceptance, Desk, Lineage, Request};
+use crate::{Desk, Request};
 
 fn network() -> NetworkId {
     TestNetwork::new(1).committee.network()
@@ -229,7 +229,7 @@ fn s14_an_abandoned_networks_mark_keeps_no_record_of_a_loss() {
             drop_id: None,
             acceptance: None,
             lineage: None,
-            trail: None,
+            voted_until: None,
         };
         marks.leave_out(network(), &record).unwrap();
         let (mut desk, caller) = desk_of(&folder, marks);
@@ -246,7 +246,7 @@ fn s14_the_time_of_an_epochs_first_vote_is_noted_however_small_its_step() {
     marks.time.raise(network(), loss_block);
     let (desk, caller) = desk_of(&folder, marks);
     vote_in_epoch_1(&desk, caller, Timestamp(loss_block.0 + 1));
-    assert!(TimeFile::of(folder.0.path()).get(network()).voted_until > loss_block);
+    assert!(TimeFile::of(folder.0.path()).get(network()) > loss_block);
 }
 
 /// A member's new machine is a guest, and shares the signer with the present one.
@@ -275,46 +275,4 @@ fn s9_a_guests_entry_does_not_end_the_epoch_of_a_member_with_the_same_signer() {
         assert_eq!(ask(member, Request::Status).past_in(Epoch(0)), Past::Ended);
         assert_eq!(ask(member, Request::Status), ask(guest, Request::Status));
     }
-}
-
-#[test]
-fn s15_the_trail_outlasts_the_mark_and_fits_a_record_however_many_elections_there_were() {
-    let (folder, root) = (Folder::new(), Vote::root(&TestNetwork::new(1).committee));
-    let at = |round, height| Vote {
-        block: BlockRef { round: Round(round), height: Height(height), ..root.block },
-        ..root
-    };
-    let mut marks = folder.open();
-    for round in 2..200 {
-        let (parent, vote) = (at(round - 1, 10 * round), at(round, 10 * round + 1));
-        let timeout = Timeout { round: parent.block.round, highest: parent.block.rank() };
-        let commit_vote = Pledge::CommitVote(tidewater_protocol::CommitVote(vote.block));
-        let vote = Pledge::Vote(vote, root.block.digest, Ground::Recovery { parent, timeout });
-        [vote, commit_vote].into_iter().for_each(|it| marks.on_pledge(network(), Epoch(0), it));
-    }
-    drop(marks);
-    folder.put(&[]);
-    let mut marks = folder.open();
-    let acceptance = Acceptance { id: 1, kept: Default::default() };
-    let lineage =
-        Lineage { accepted_at: Timestamp(1), is_first: false, ancestors: vec![acceptance; 16] };
-    let record = LeftOut {
-        epoch: Epoch(0),
-        handover: Digest([7; 32]),
-        members: (0..333).map(|it| ValidatorIndex(3 * it)).collect(),
-        drop_id: Some(1),
-        acceptance: Some(acceptance),
-        lineage: Some(lineage),
-        trail: None,
-    };
-    marks.leave_out(network(), &record).unwrap();
-    let (_, trail) = marks.left_out(network()).unwrap().unwrap().trail.unwrap();
-    let passes_over = |round, height| {
-        !trail
-            .rounds_passing_over(at(round, height).block.rank(), Epoch(0), Timestamp(0))
-            .is_empty()
-    };
-    assert!((135..199).all(|round| passes_over(round, 10 * round + 11)));
-    assert!((1..199).all(|round| !passes_over(round, 10 * round + 10)));
-    assert!(!passes_over(1, 20) && !passes_over(190, 1_910) && !passes_over(199, 5_000));
 }

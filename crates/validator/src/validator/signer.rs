@@ -15,7 +15,7 @@ impl Validator {
     ) {
         let first = signatures.first().copied();
         match unsigned {
-            Unsigned::MarkEntry(_, None) => {}
+            Unsigned::MarkEntry(_, None) | Unsigned::Landmark(_) => {}
             Unsigned::MarkEntry(_, Some(it)) | Unsigned::Ordering(it) => {
                 self.order(|ordering, now, out| ordering.on_signed(now, it, first, out));
             }

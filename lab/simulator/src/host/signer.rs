@@ -3,8 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use tidewater_ordering::{Acceptance, Ballot, Ending, Reach, Trail};
-use tidewater_protocol::{Committee, Epoch, Epochs, Signature, Signer, Timestamp};
+use tidewater_ordering::{Acceptance, Ending, Reach};
+use tidewater_protocol::{Commit, Committee, Epoch, Epochs, Signature, Signer, Timestamp};
 use tidewater_validator::{Mark, Status, Unsigned};
 
 /// Within one data centre, and with the time to sign.
@@ -15,7 +15,7 @@ struct Accepted {
     /// In which epoch, and how many losses had been counted by then.
     epoch: Epoch,
     losses: u64,
-    trail: Trail,
+    voted_until: Timestamp,
     /// A validator keeps this in its data folder.
     ending: Option<Ending>,
 }
@@ -23,8 +23,8 @@ struct Accepted {
 #[derive(Default)]
 pub struct HostSigner {
     accepted: RefCell<Option<Accepted>>,
-    trail: RefCell<Trail>,
-    ballot: RefCell<Ballot>,
+    voted_until: Cell<Timestamp>,
+    landmarks: RefCell<Vec<(Epoch, Commit)>>,
     mark: Cell<Mark>,
     /// The furthest that it has signed. No fault makes the simulator forget it.
     signed: Cell<(Epoch, Reach)>,
@@ -43,7 +43,7 @@ impl HostSigner {
     /// Its operator's acceptance, unless that has ended (S16).
     pub fn acceptance(&self, epochs: &Epochs) -> Option<Acceptance> {
         let accepted = self.accepted.borrow();
-        let Accepted { epoch, losses, trail, ending } = accepted.as_ref()?;
+        let Accepted { epoch, losses, voted_until, ending } = accepted.as_ref()?;
         let losses_in = |epoch| Some(epochs.committee(epoch)?.configuration().accepted_losses());
         let has_ended = match *ending {
             Some(Ending::LossBlockOf(epoch)) => losses_in(epoch.next()) > losses_in(epoch),
@@ -51,7 +51,13 @@ impl HostSigner {
         };
         let newest = epochs.newest();
         let is_counted = newest.epoch() > *epoch && losses_in(newest.epoch()) > Some(*losses);
-        (!has_ended).then(|| Acceptance { trail: trail.clone(), is_counted })
+        let landmarks = self.landmarks.borrow().iter().cloned().collect();
+        (!has_ended).then_some(Acceptance { voted_until: *voted_until, landmarks, is_counted })
+    }
+
+    /// S15.
+    pub fn keep(&self, epoch: Epoch, commit: Commit) {
+        self.landmarks.borrow_mut().push((epoch, commit));
     }
 
     /// Takes what its validator has learned of the acceptance.
@@ -66,10 +72,9 @@ impl HostSigner {
     /// Leaves a mark that says that nothing was signed. `newest` is the network's committee.
     pub fn accept_loss(&self, newest: &Committee) {
         let (epoch, losses) = (newest.epoch(), newest.configuration().accepted_losses());
-        let trail = self.trail.borrow().clone();
-        self.ballot.take();
+        let voted_until = self.voted_until.get();
         self.mark.take();
-        self.accepted.replace(Some(Accepted { epoch, losses, trail, ending: None }));
+        self.accepted.replace(Some(Accepted { epoch, losses, voted_until, ending: None }));
     }
 
     /// When the answer to a request comes.
@@ -87,9 +92,10 @@ impl HostSigner {
     ) -> Result<Vec<Signature>, String> {
         let (mut mark, signed) = (self.mark(), self.signed.get());
         let signatures = unsigned.sign(&mut mark, key, committee);
-        if let (Unsigned::MarkEntry(entry, _), false) = (unsigned, signatures.is_empty()) {
-            let (mut trail, mut ballot) = (self.trail.borrow_mut(), self.ballot.borrow_mut());
-            entry.pledge.into_iter().for_each(|it| _ = trail.note(&mut ballot, entry.epoch, it));
+        if let (Unsigned::MarkEntry(entry, _), false) = (unsigned, signatures.is_empty())
+            && let Some(vote) = entry.pledge.and_then(|it| it.ordinary_vote())
+        {
+            self.voted_until.update(|it| it.max(vote.timestamp));
         }
         let is_new = self.mark.replace(mark).loss.is_some() && mark.loss.is_none();
         if is_new && (mark.epoch, mark.reach) < signed {

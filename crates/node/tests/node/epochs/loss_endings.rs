@@ -1,6 +1,5 @@
 //! Which loss block ends an acceptance, and which orders outlive it (S14).
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -8,11 +7,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use borsh::BorshDeserialize;
 use tidewater_api::Reason;
-use tidewater_node::{Hooks, accept_loss, accept_loss_without};
+use tidewater_node::{Hooks, accept_loss_without};
 use tidewater_ordering::Message::Proposal;
-use tidewater_ordering::{Trail, VotingRecord};
+use tidewater_ordering::VotingRecord;
 use tidewater_protocol::{
-    Epoch, NetworkId, Now, Parameters, Rank, Timestamp, Transfer, TransferOrder, Uptime, codec,
+    NetworkId, Now, Parameters, Rank, Timestamp, Transfer, TransferOrder, Uptime, codec,
 };
 use tidewater_testkit::expect_failure;
 use tidewater_validator::{Action, Input, Machine, Message, Status};
@@ -220,7 +219,7 @@ fn s16_a_member_of_a_bare_quorum_may_accept_a_loss_again_after_it_has_voted_in_t
 }
 
 /// All are stopped, and only member 0 has a quorum's votes for the block with this order. A timeout can thwart that.
-fn certified_at_member_0() -> Option<(Testnet, Transfer, Rank)> {
+fn certified_at_member_0() -> Option<(Testnet, Transfer)> {
     let mut testnet = Testnet::running(4);
     stop_all(&mut testnet);
     let (proposed, stored) = (Arc::<OnceLock<Rank>>::default(), Arc::<AtomicU64>::default());
@@ -255,52 +254,57 @@ fn certified_at_member_0() -> Option<(Testnet, Transfer, Rank)> {
     let is_certified =
         holds_soon(|| proposed.get().is_some_and(|it| it.height.0 <= stored.load(Relaxed)));
     (0..3).rev().for_each(|index| testnet.stop(index));
-    Some((testnet, order, *proposed.get().filter(|_| is_certified)?))
+    is_certified.then_some((testnet, order))
 }
 
-fn trail_of(testnet: &Testnet, index: usize) -> Option<Trail> {
+fn voted_until(testnet: &Testnet, index: usize) -> Option<Timestamp> {
     let bytes = fs::read(testnet.mark_path(index).with_file_name("signer.time")).ok()?;
-    <(NetworkId, Trail)>::deserialize(&mut &bytes[..]).ok().map(|(_, trail)| trail)
-}
-
-/// Whether members 1 to 3 have all passed over this block in one round. A timeout can thwart that.
-fn is_passed_over(testnet: &Testnet, block: Rank) -> bool {
-    let [first, second, third]: [BTreeSet<_>; 3] = OTHERS.map(|index| {
-        trail_of(testnet, index).unwrap().rounds_passing_over(block, Epoch(0), Timestamp(0))
-    });
-    first.iter().any(|it| second.contains(it) && third.contains(it))
+    <(NetworkId, Timestamp)>::deserialize(&mut &bytes[..]).ok().map(|(_, time)| time)
 }
 
 #[test]
 fn s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing() {
-    assert_that_a_replaced_block_pays_nothing(&[]);
+    assert_that_a_replaced_block_pays_nothing(&[], false);
+}
+
+#[test]
+fn s15_a_replaced_block_pays_nothing_if_one_signer_is_left_and_a_member_is_left_out() {
+    assert_that_a_replaced_block_pays_nothing(&[1], true);
 }
 
 #[test]
 fn s15_a_replaced_block_pays_nothing_although_the_signers_have_lost_their_votes() {
     expect_failure("ebb-3", "the expired order is paid", || {
-        assert_that_a_replaced_block_pays_nothing(&OTHERS);
+        assert_that_a_replaced_block_pays_nothing(&OTHERS, false);
     });
 }
 
-fn assert_that_a_replaced_block_pays_nothing(lost_signers: &[usize]) {
+fn assert_that_a_replaced_block_pays_nothing(lost_signers: &[usize], is_3_left_out: bool) {
     let later = || ahead_by(Duration::from_secs(600));
     let replaced = || {
-        let (mut testnet, order, block) = certified_at_member_0()?;
+        let (mut testnet, order) = certified_at_member_0()?;
         let restore = back_up_homes(&testnet, &OTHERS);
         OTHERS.into_iter().for_each(|index| testnet.start(index, later()));
-        testnet.wait_for_readiness(1, "ready");
-        let is_expired = testnet.pay(1, &order).err() == Some(Reason::DeadlinePassed);
+        OTHERS.into_iter().for_each(|index| testnet.wait_for_readiness(index, "ready"));
+        let is_expired = |it| testnet.pay(it, &order).err() == Some(Reason::DeadlinePassed);
+        let is_expired = OTHERS.into_iter().all(is_expired);
         OTHERS.into_iter().for_each(|index| testnet.stop(index));
         restore();
-        (is_expired && is_passed_over(&testnet, block)).then_some((testnet, order))
+        is_expired.then_some((testnet, order))
     };
     let (mut testnet, order) = (0..5).find_map(|_| replaced()).expect("a block is replaced");
     lose_signers(&testnet, lost_signers);
-    for index in OTHERS {
-        accept_loss(&testnet.configs[index], testnet.genesis.hash()).unwrap();
+    let (members, absent) = match is_3_left_out {
+        true => (0..3, vec!["validator-3".into()]),
+        false => (1..4, Vec::new()),
+    };
+    if is_3_left_out {
+        fs::remove_file(testnet.mark_path(0)).unwrap();
     }
-    (0..4).for_each(|index| testnet.start(index, later()));
+    for index in members.clone() {
+        accept_loss_without(&testnet.configs[index], testnet.genesis.hash(), &absent).unwrap();
+    }
+    (0..members.end).for_each(|index| testnet.start(index, later()));
     pay(&testnet, 0);
     let is_paid = holds_soon(|| has_receipt(&testnet, 0, &order));
     assert!(!is_paid, "the expired order is paid");
@@ -308,6 +312,7 @@ fn assert_that_a_replaced_block_pays_nothing(lost_signers: &[usize]) {
 
 fn lose_signers(testnet: &Testnet, members: &[usize]) {
     for mark in members.iter().map(|&index| testnet.mark_path(index)) {
+        _ = fs::remove_dir_all(mark.with_file_name("signer.commits"));
         fs::remove_file(mark.with_file_name("signer.time")).and(fs::remove_file(mark)).unwrap();
     }
 }
@@ -358,9 +363,7 @@ fn assert_that_an_order_that_was_dated_ahead_expires(lost_signers: &[usize]) {
     let undone = executed(&testnet, lead + Duration::from_secs(55));
     // The other three are a quorum, and may have paid it before member 0 has voted.
     let signed_at = undone.id().deadline() - Duration::from_secs(60);
-    wait_until("it has voted", || {
-        trail_of(&testnet, 0).is_some_and(|it| it.voted_until > signed_at)
-    });
+    wait_until("it has voted", || voted_until(&testnet, 0) > Some(signed_at));
     stop_all(&mut testnet);
     restore();
     lose_signers(&testnet, lost_signers);

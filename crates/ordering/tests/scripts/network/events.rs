@@ -129,6 +129,7 @@ impl Network {
                 self.schedule(delay, index, Event::Signed(unsigned, signature));
             }
             Action::Commit(commit) => self.record_commit(index, commit),
+            Action::Keep(commit) => self.node_mut(index).landmarks.push(commit),
             Action::Forked(height) => panic!("P1: the log has forked at or below {height}"),
             Action::Behind { .. } => {
                 let committed = self.machine(index).status().committed;

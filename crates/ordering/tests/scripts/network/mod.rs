@@ -53,6 +53,8 @@ pub struct Node {
     pub acceptance: Option<Acceptance>,
     /// Whom it then waits for.
     pub roll_call: SignerSet,
+    /// What its signer has kept.
+    pub landmarks: Vec<Commit>,
     pub evidence: Vec<Verified<DoubleVote>>,
     /// Whom it has reported for a false signature.
     pub liars: Vec<u16>,
@@ -230,6 +232,19 @@ impl Network {
         let node = self.node_mut(index);
         (node.machine, node.tick_at, node.life) = (None, None, node.life + 1);
         node.author = Author::default();
+    }
+
+    /// Stops all, and gives them these older disks. Returns the log that they had made.
+    pub fn roll_back(&mut self, disks: Vec<Disk>) -> Vec<Arc<Block>> {
+        self.everyone().into_iter().for_each(|index| self.crash(index));
+        for (node, disk) in self.nodes.iter_mut().zip(disks) {
+            (node.disk, node.votes) = (disk, BTreeMap::new());
+        }
+        let tips = self.nodes.iter().filter_map(|it| it.disk.commits.last());
+        let lost = self.log.clone();
+        self.log.truncate(tips.map(|it| it.tip().height.0 as usize).max().unwrap_or(0));
+        self.ordered = self.log.iter().flat_map(|it| it.batches()).map(|it| it.digest()).collect();
+        lost
     }
 
     /// Lets `meddler` see and change every message from now on, in place of the last one.
