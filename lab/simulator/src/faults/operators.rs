@@ -69,6 +69,7 @@ pub struct Operators {
     submit_at: Timestamp,
     /// Whether the changes under way could be made, and since when that has been so.
     outlook: (bool, Timestamp),
+    looked_at: Timestamp,
 }
 
 impl Operators {
@@ -117,6 +118,7 @@ impl Operators {
         hosts: &mut [Host],
         world: &mut Surroundings<'_>,
     ) -> Vec<Transfer> {
+        let passed = world.now().since(std::mem::replace(&mut self.looked_at, world.now()));
         if self.are_done() {
             return Vec::new();
         }
@@ -133,6 +135,9 @@ impl Operators {
         // G14: every change waits for a while after the limit on deadlines was lowered.
         if world.scenario.has(Widening::OddAmendments) {
             self.outlook.1 = self.outlook.1.max(governance.key_changes_due_at());
+        }
+        if self.draft.is_some() && !can_quorum_be_whole(&governance, world) {
+            self.outlook.1 = world.now().min(self.outlook.1 + passed);
         }
         self.judge_delay(self.can_go_on(&governance, &is_well), are_faults_over, world);
         if world.now() < self.submit_at {
@@ -314,6 +319,14 @@ impl Operators {
         }
         entries
     }
+}
+
+/// G10 needs a quorum whose history is whole, and no member's is while its archive is out of reach (A6).
+/// So an amendment's time stands still while too many are. It does not begin again.
+fn can_quorum_be_whole(governance: &Governance, world: &Surroundings<'_>) -> bool {
+    let has_archive = |it: &u16| !world.is_archive_down(ValidatorIndex(*it));
+    numbers(governance).into_iter().filter(has_archive).count()
+        >= governance.configuration().quorum()
 }
 
 fn numbers(governance: &Governance) -> Vec<u16> {
