@@ -13,10 +13,11 @@
 
 Each unread chunk now keeps only the checkpoint before it, where the oldest used to keep all later ones.
 We did not make a short disk read each chunk in full before its seal. That would delay seals just when trimming waits for them, and would not help a chunk that is found spoiled later.
-A remake from the archive's checkpoint is not built. So a folder that an earlier release has already left in this state still needs a peer with the chunk.
+
 
 **Tests.** `short_disks.rs` in the replica's tests.
 
 **Cost.** A short or full disk holds one more checkpoint's changes for each chunk that is unread or in doubt.
 
-**Still open.** That last case, which a damaged checkpoint beside a spoiled chunk can cause too: `w17_a_chunk_is_made_again_although_the_checkpoint_before_it_is_gone`.
+**If that checkpoint is gone all the same,** as in a folder that `a2ceeff6` has left, the member now starts from its archive's checkpoint, or from genesis, and replays the archived chunks up to the spoiled one. That can be long, so it follows the rules for lost state: members take turns, a quorum of the others must vote, and only a start that repair has asked for does it.
+The test is `w17_a_chunk_is_made_again_although_the_checkpoint_before_it_is_gone`. Its archive has no checkpoint yet, so it replays from genesis.

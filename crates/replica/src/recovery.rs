@@ -14,7 +14,7 @@ use tidewater_validator::Restored;
 
 use crate::checkpoint::{self, Checkpoints, LoadError, State};
 use crate::doubts::Doubts;
-use crate::repair::{Findings, reads_back, way_to_remake};
+use crate::repair::{Findings, cut_to_remake, reads_back, way_to_remake};
 use crate::restoring::{newest_blocks, restore, take_votes};
 use crate::shared::{Shared, unless_fatal};
 use crate::uncut::Uncut;
@@ -168,7 +168,7 @@ impl<'a> Recovery<'a> {
         let newest = epochs.newest().as_ref();
         let ordering = Some(newest).filter(|it| will_run || !it.configuration().is_former());
         let load = || begin(newest_state(store, history, newest, ordering, &prefers_peers)?);
-        remake_lost_state(store, history, opening, ordering, begin)?;
+        remake_lost_state(store, history, opening, (newest, ordering), begin)?;
         let (mut shared, mut executor, mut cutter, mut anchor) = load()?;
         if let Some(end) = early_blocks_in_the_log(&shared, &epochs).filter(|_| will_run) {
             replay::run(&shared, &mut executor, &mut cutter, end)?;
@@ -281,13 +281,25 @@ fn remake_lost_state(
     store: &Store,
     history: &History,
     opening: &dyn Opening,
-    ordering: Option<&Committee>,
+    (newest, ordering): (&Committee, Option<&Committee>),
     begin: impl Fn((Checkpoints, Option<State>)) -> Result<Begun, Error>,
 ) -> Result<(), Error> {
     for id in Doubts::load(store, history).lost() {
+        let cut = cut_to_remake(store, history, id).filter(|_| !reads_back(history, id));
+        let Some(cut) = cut else { continue };
+        let own = way_to_remake(store, history, &Checkpoints::read(store)?, id);
+        // That replay may be long, so repair must have asked for it.
+        let start = match (own, history.archive().filter(|_| Doubts::must_replay(store))) {
+            (Some((_, start)), _) => start,
+            (None, Some(archive)) => {
+                let table = history.table();
+                let base = checkpoint::take_from_archive(store, table, archive, newest, cut.number);
+                let Some(base) = unless_fatal(base)? else { continue };
+                base.map_or(Height(0), |it| it.height())
+            }
+            (None, None) => continue,
+        };
         let checkpoints = Checkpoints::read(store)?;
-        let way = way_to_remake(store, history, &checkpoints, id);
-        let Some((cut, start)) = way.filter(|_| !reads_back(history, id)) else { continue };
         let load = |it: Arc<_>| checkpoint::load(history, store.options(), &it, ordering);
         if let Ok(state) = checkpoints.at(start).map(load).transpose()
             && (state.is_some() || opening.check()())

@@ -31,7 +31,7 @@ use self::download::{Download, Progress};
 use self::lost::Losses;
 pub(crate) use self::recent::RecentBlocks;
 use self::remake::Remaker;
-pub(crate) use self::remake::way_to_remake;
+pub(crate) use self::remake::{cut_to_remake, way_to_remake};
 use self::review::Reviewer;
 use self::room::Room;
 pub use self::scrub::Scrubber;

@@ -66,6 +66,7 @@ impl Remaker {
             return Ok(());
         }
         let can_begin_at = |start| start > Height(0) || (self.can_read_opening)();
+        let mut is_replay = true;
         let would_bring_it = if id.kind == FileKind::State {
             if now < self.judge_replay_at || !is_in_newest_checkpoint(shared, id) {
                 return Ok(());
@@ -73,17 +74,21 @@ impl Remaker {
             self.judge_replay_at = now + JUDGING_INTERVAL;
             can_replay_state(shared, quiet.saturating_sub(patience(shared, id.kind)), can_begin_at)
         } else {
-            let Some(start) =
-                start_to_remake_chunk(shared, id).filter(|_| self.judge_opening_at <= now)
+            let Some(cut) = cut_to_remake(&shared.store, &shared.history, id)
+                .filter(|_| self.judge_opening_at <= now && can_load_newest(shared))
             else {
                 return Ok(());
             };
             self.judge_opening_at = now + JUDGING_INTERVAL;
-            can_begin_at(start)
+            let own = way_to_remake(&shared.store, &shared.history, &shared.checkpoints, id);
+            let overdue = quiet.saturating_sub(patience(shared, id.kind));
+            is_replay = own.is_none();
+            let start = own.map(|(_, it)| it).or_else(|| start_in_archive(shared, &cut, overdue));
+            start.is_some_and(can_begin_at)
         };
         if would_bring_it {
             shared.doubts.raise(&shared.history, id, Cause::FailedCheck);
-            if id.kind == FileKind::State {
+            if is_replay {
                 shared.doubts.give_up_on_peers();
             }
             if unless_fatal(shared.doubts.save(&shared.store))?.is_some() {
@@ -115,11 +120,23 @@ fn patience(shared: &Shared, kind: FileKind) -> Duration {
     turn + (turn + loading) * shared.place_in_committee() as u32
 }
 
-fn start_to_remake_chunk(shared: &Shared, id: FileId) -> Option<Height> {
-    // Otherwise the state in memory may be the only one.
+/// Otherwise the state in memory may be the only one.
+fn can_load_newest(shared: &Shared) -> bool {
     let newest = shared.checkpoints.up_to(shared.executed_height()).first().map(|it| it.height());
-    let way = || way_to_remake(&shared.store, &shared.history, &shared.checkpoints, id);
-    (newest == shared.newest_sound_checkpoint()).then(way)?.map(|(_, start)| start)
+    newest == shared.newest_sound_checkpoint()
+}
+
+/// The height from which a start would get through this cut: that of the archive's checkpoint, or genesis.
+fn start_in_archive(shared: &Shared, cut: &Cut, overdue: Duration) -> Option<Height> {
+    let (table, archive) = (shared.history.table(), shared.history.archive()?);
+    let named = named_checkpoints(archive, cut.number, |number| table.get(number)).next();
+    let base = named.transpose().ok()?.map(|(_, it)| it.manifest);
+    let start = base.as_ref().map_or(Height(0), |it| it.head.height);
+    let mut files = base.iter().flat_map(|it| &it.files);
+    let has_way = has_turn_to_replay(shared, start, overdue)
+        && has_blocks_after(shared, start)
+        && files.all(|&file| archive.gives_back(file).unwrap_or(false));
+    has_way.then_some(start)
 }
 
 fn is_in_newest_checkpoint(shared: &Shared, id: FileId) -> bool {
@@ -188,6 +205,13 @@ fn has_blocks_after(shared: &Shared, mut height: Height) -> bool {
         height = last;
     }
     true
+}
+
+/// A chunk's cut, if the write log has all of its blocks.
+pub(crate) fn cut_to_remake(store: &Store, history: &History, id: FileId) -> Option<Cut> {
+    let cut = history.table().get(id.number).ok()?.filter(|cut| FileId::chunk(cut) == id)?;
+    let mut heights = (cut.first_height.0..=cut.last_height.0).map(Height);
+    heights.all(|it| store.holds_block(it)).then_some(cut)
 }
 
 /// A chunk's cut, and the height of a state from which the write log leads through that cut.

@@ -94,21 +94,15 @@ fn w17_a_short_disk_keeps_two_checkpoints_once_the_chunks_are_read() {
 /// As an earlier release has left some folders. The archive has every earlier chunk, and a checkpoint.
 #[test]
 fn w17_a_chunk_is_made_again_although_the_checkpoint_before_it_is_gone() {
-    tidewater_testkit::expect_failure(
-        "steward-3",
-        "it does not try to make the chunk again",
-        || {
-            let history = History::new();
-            let mut rig = with_a_trimmed_log(&history);
-            let chunks = [(); 3].map(|()| next_chunk(&mut rig));
-            spoil(&rig, chunks[0]);
-            let first = rig.cuts()[chunks[0].number.0 as usize].first_height;
-            for height in rig.store.checkpoints().unwrap().into_iter().filter(|&it| it < first) {
-                rig.store.remove_checkpoint(height).unwrap();
-            }
-            rig.store.sync().unwrap();
-            rig.disk.sync_names().unwrap();
-            assert_mends_itself(rig.after_power_loss(0));
-        },
-    );
+    let history = History::new();
+    let mut rig = with_a_trimmed_log(&history);
+    let chunks = [(); 3].map(|()| next_chunk(&mut rig));
+    spoil(&rig, chunks[0]);
+    let first = rig.cuts()[chunks[0].number.0 as usize].first_height;
+    for height in rig.store.checkpoints().unwrap().into_iter().filter(|&it| it < first) {
+        rig.store.remove_checkpoint(height).unwrap();
+    }
+    rig.store.sync().unwrap();
+    rig.disk.sync_names().unwrap();
+    assert_mends_itself(rig.after_power_loss(0));
 }
