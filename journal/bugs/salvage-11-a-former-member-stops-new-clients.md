@@ -10,8 +10,13 @@
 
 Clients could prefer the handover that counts more losses instead. But retired keys could then forge one that wins. Here they can only silence a former member.
 
-**Left.** It gives the lost handover until it has reached a member that has the new one, also after each restart. That takes about a second.
+That left a second after the recovery, and after each start. Two more steps close those:
 
-**Test.** `h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out`. Its last step is marked, for what is left.
+- It doubts its handovers for 3 s after a start, and after a member has shown fewer, unless a member confirms the newest. Members that go on without it show fewer for 9 s before there is a rival.
+- It notes a rival in its data folder.
 
-**Cost.** A guest or a former member fetches two handovers a second.
+**Left, and no fix is safe.** A former member that has reached no member since the loss gives the lost handover. It sees just what it would see if the handover stood and a firewall kept it from the members' peer ports. There it may be an idle client's only way to them.
+
+**Test.** `h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out`, which again checks at once. Its last step is marked, for what is left.
+
+**Cost.** A guest or a former member fetches two handovers a second. A former member answers for its handovers up to 3 s later after a start, or while a member lags by an epoch.

@@ -16,7 +16,7 @@ use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
@@ -36,6 +36,9 @@ pub(crate) const FIRST_BYTE: u8 = b'H';
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Between two comparisons by a validator that is no member.
 const COMPARING_INTERVAL: Duration = Duration::from_millis(500);
+/// For so long it doubts its handovers after a start, or after a member has lacked one. Recovery
+/// without it takes longer (S11), so it doubts them before there can be a rival.
+const DOUBT: Duration = Duration::from_secs(3);
 /// Of the peers that say they are ahead. Some may be lying.
 const AHEAD_AT_ONCE: usize = 2;
 const MAX_HANDOVER_BYTES: u32 = 1 << 20;
@@ -56,6 +59,8 @@ pub(crate) struct Greeter {
     lookups: Lookups,
     /// Whether a member has shown that an accepted loss has undone one of our handovers (H11).
     pub(crate) is_undone: AtomicBool,
+    /// Until when it doubts them, unless a member shows it the newest.
+    pub(crate) doubted_until: Mutex<Instant>,
 }
 
 impl Greeter {
@@ -67,7 +72,19 @@ impl Greeter {
     ) -> Self {
         let (callers, lookups, pin, is_undone) = Default::default();
         let (rosters_epochs, epochs) = (Mutex::new(epochs.clone()), Mutex::new(epochs));
-        Self { network, table, receiver, epochs, rosters_epochs, pin, callers, lookups, is_undone }
+        let doubted_until = Mutex::new(Instant::now() + DOUBT);
+        Self {
+            network,
+            table,
+            receiver,
+            epochs,
+            rosters_epochs,
+            pin,
+            callers,
+            lookups,
+            is_undone,
+            doubted_until,
+        }
     }
 
     /// What greetings have brought so far may be forged, unless it leads to `handover`.
@@ -141,11 +158,18 @@ impl Greeter {
     async fn compare(&self, owner: Owner, address: &str, before: Epoch) -> io::Result<()> {
         let (mut socket, theirs) = self.call(owner, address, before).await?;
         let known = self.epochs.lock().clone();
+        let ours = known.newest().epoch();
+        if theirs < ours {
+            *self.doubted_until.lock() = Instant::now() + DOUBT;
+        }
         let Some(own) = known.handovers_after(before).first().filter(|_| theirs > before) else {
             return Ok(());
         };
         let shown: CertifiedHandover =
             codec::decode(&read_handover(&mut socket).await?).map_err(io::Error::other)?;
+        if shown.statement == own.statement && shown.statement.epoch == ours {
+            *self.doubted_until.lock() = Instant::now();
+        }
         let rank = |it: &Handover| (it.configuration.accepted_losses(), it.last.timestamp);
         if rank(&shown.statement) > rank(&own.statement)
             && let Some(signers) = known.committee(before)

@@ -113,6 +113,11 @@ impl Links {
         self.greeter.is_undone.load(std::sync::atomic::Ordering::Relaxed)
     }
 
+    /// Whether it has lately started, or met a member that lacks one, and none has confirmed them since.
+    pub fn doubts_handovers(&self) -> bool {
+        std::time::Instant::now() < *self.greeter.doubted_until.lock()
+    }
+
     /// From now on, takes only a chain of handovers that leads through the one with this hash.
     pub fn pin(&self, handover: tidewater_protocol::Digest) {
         self.greeter.pin(handover);

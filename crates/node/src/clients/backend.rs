@@ -97,12 +97,10 @@ impl Backend for NodeBackend {
         look().await
     }
 
-    /// Nobody answers a former member, and an idle client may know no other way to the present ones.
     async fn confirm_handovers(&self) -> Result<(), Unavailable> {
-        let seat = self.0.seat();
-        let is_exempt =
-            seat.has_retired(seat.keys.link_key()) && !self.0.links.has_undone_handovers();
-        let may_tell = is_exempt || self.0.queries.wait_for_witnesses().await;
+        let is_exempt = || crate::recovery::former_member::needs_no_witnesses(&self.0);
+        // A former member's doubt may end during the wait.
+        let may_tell = is_exempt() || self.0.queries.wait_for_witnesses().await || is_exempt();
         may_tell.then_some(()).ok_or(Unavailable::Behind)
     }
 

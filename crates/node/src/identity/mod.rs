@@ -34,7 +34,7 @@ pub(crate) struct Identity {
     acceptance: Option<Acceptance>,
     /// What ends it. See [`AcceptedLoss::note_of`].
     note: Mutex<String>,
-    data: PathBuf,
+    pub(crate) data: PathBuf,
 }
 
 /// What a start has learned of an accepted loss.

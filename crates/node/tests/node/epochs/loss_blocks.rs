@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidewater_api::Reason;
 use tidewater_node::{
@@ -296,19 +296,24 @@ fn h11_a_member_that_a_lost_handover_has_removed_does_not_hand_that_out() {
         testnet.start(index, Hooks::default());
     }
     testnet.wait_for_handover(0, 1);
-    let limit = Instant::now() + Duration::from_secs(5);
-    wait_until("it withholds it", || {
-        let is_late = Instant::now() > limit;
-        let code = get(testnet.configs[4].api.listen, "/v1/handovers").0;
-        assert!(code != 200 || !is_late, "it still hands out the lost handover");
-        code == 503
-    });
+    let code = |testnet: &Testnet| get(testnet.configs[4].api.listen, "/v1/handovers").0;
+    assert_eq!(code(testnet), 503, "it hands out the lost handover");
+    let note = testnet.configs[4].data.join("accepted-loss-undone");
+    wait_until("it has seen the rival", || note.exists());
 
     (0..5).for_each(|index| testnet.stop(index));
     testnet.start(4, Hooks::default());
-    let code = get(testnet.configs[4].api.listen, "/v1/handovers").0;
+    for _ in 0..2 {
+        assert_eq!(code(testnet), 503, "it hands out the lost handover after a start");
+    }
+
+    // So it is if it has reached no member since the loss.
+    testnet.stop(4);
+    fs::remove_file(note).unwrap();
+    testnet.start(4, Hooks::default());
+    let codes = [(); 2].map(|()| code(testnet));
     expect_failure("salvage-11", "it hands out the lost handover", || {
-        assert_ne!(code, 200, "it hands out the lost handover after a start");
+        assert!(!codes.contains(&200), "it hands out the lost handover");
     });
 }
 
