@@ -10,4 +10,6 @@
 
 **Test.** `g17_new_keys_in_place_are_not_seated_on_a_declaration_from_long_ago`.
 
-**Cost.** A change of keys that has waited over 10 s no longer shares an amendment's handover. Versions 6 and 7 are frozen, and keep the fault.
+**Cost.** A change of keys that has waited over 10 s no longer shares an amendment's handover.
+
+**Versions 6 and 7** are frozen, but *when* a validator declares is no rule of execution. There it now makes its one declaration only when version 8 would renew it, about 5 s before the interval ends, and only if its signer has the key. A declaration that `a2ceeff6` has made stays. The test is `g17_before_version_8_new_keys_in_place_are_declared_only_just_before_their_handover`.

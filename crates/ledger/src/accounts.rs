@@ -205,8 +205,8 @@ impl Accounts {
     pub fn locked(&self, account: AccountNumber, control: Option<&Control>) -> u64 {
         let entry = self.currency_of(account);
         let for_itself = account >= self.opening_count && !self.is_issuer(account);
-        let for_settings = control.is_some_and(|it| it.reserve_currency == Some(entry.currency));
-        (u64::from(for_itself) + u64::from(for_settings)) * entry.reserve
+        let others = control.map_or(0, |it| it.reserves_in(entry.currency));
+        (u64::from(for_itself) + others) * entry.reserve
     }
 
     /// The balance as clients see it: an issuer's reads 0.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
+use std::num::NonZeroU16;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
@@ -28,6 +29,8 @@ pub(crate) struct Control {
     pub recovery_sequence: u64,
     /// The account in which the wallet's first change locked a reserve.
     pub reserve_currency: Option<Currency>,
+    /// The account in which it has locked reserves for resolvers' books, and how many (B6).
+    pub book_reserves: Option<(Currency, NonZeroU16)>,
     /// One for each of its accounts that has ever been frozen or thawed.
     pub freezes: Vec<(Currency, Freeze)>,
     /// One past the position of the latest order that changed this row, or zero.
@@ -38,14 +41,19 @@ pub(crate) struct Control {
 const POLICY_PLACES: u64 = 4;
 /// A bit beside that of `consent`, so that a row without a policy has the bytes of version 3.
 const HAS_POLICY: u8 = 2;
+/// The same for reserves for books.
+const HAS_BOOK_RESERVES: u8 = 4;
 
 impl BorshSerialize for Control {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = u8::from(self.consent) | self.policy.as_ref().map_or(0, |_| HAS_POLICY);
+        let flags = u8::from(self.consent)
+            | self.policy.as_ref().map_or(0, |_| HAS_POLICY)
+            | self.book_reserves.map_or(0, |_| HAS_BOOK_RESERVES);
         (self.wallet, self.signing_key, self.recovery_key, flags).serialize(writer)?;
         (self.sequence, self.recovery_sequence, self.reserve_currency).serialize(writer)?;
         (&self.freezes, self.changes_end).serialize(writer)?;
-        self.policy.iter().try_for_each(|policy| policy.serialize(writer))
+        self.policy.iter().try_for_each(|policy| policy.serialize(writer))?;
+        self.book_reserves.iter().try_for_each(|it| it.serialize(writer))
     }
 }
 
@@ -56,15 +64,19 @@ impl BorshDeserialize for Control {
         let (sequence, recovery_sequence, reserve_currency, freezes, changes_end) =
             BorshDeserialize::deserialize_reader(reader)?;
         let policy = (flags & HAS_POLICY != 0).then(|| PolicyState::deserialize_reader(reader));
+        let policy = policy.transpose()?.map(Box::new);
+        let book_reserves =
+            (flags & HAS_BOOK_RESERVES != 0).then(|| BorshDeserialize::deserialize_reader(reader));
         Ok(Self {
             wallet,
             signing_key,
             recovery_key,
             consent: flags & 1 == 1,
-            policy: policy.transpose()?.map(Box::new),
+            policy,
             sequence,
             recovery_sequence,
             reserve_currency,
+            book_reserves: book_reserves.transpose()?,
             freezes,
             changes_end,
         })
@@ -98,6 +110,7 @@ impl Control {
             sequence: 0,
             recovery_sequence: 0,
             reserve_currency: None,
+            book_reserves: None,
             freezes: Vec::new(),
             changes_end: Position(0),
         }
@@ -194,6 +207,14 @@ impl Control {
     /// How many places its settings take in the room of its reserve's currency (E20).
     pub fn places(&self) -> u64 {
         self.reserve_currency.map_or(0, |_| self.policy.as_ref().map_or(1, |_| POLICY_PLACES))
+    }
+
+    /// How many reserves it locks in this currency, beyond that of the account.
+    #[inline]
+    pub fn reserves_in(&self, currency: Currency) -> u64 {
+        let for_books = self.book_reserves.filter(|(it, _)| *it == currency);
+        u64::from(self.reserve_currency == Some(currency))
+            + for_books.map_or(0, |(_, count)| count.get().into())
     }
 
     pub fn freeze(&self, currency: Currency) -> Freeze {

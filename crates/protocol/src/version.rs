@@ -59,6 +59,10 @@ pub struct Rules {
     pub dated_holds: bool,
     /// The declaration for a new voting key lapses, even if that is in place (G17).
     pub fresh_keys: bool,
+    /// Seizure can be allowed only in the amendment that adds its currency (E35).
+    pub fixed_seizure: bool,
+    /// Once half of their room is taken, a book without an account locks a reserve (B6).
+    pub paid_books: bool,
 }
 
 impl Rules {
@@ -93,6 +97,8 @@ impl Rules {
             entered_seizures: version >= 8,
             dated_holds: version >= 8,
             fresh_keys: version >= 8,
+            fixed_seizure: version >= 8,
+            paid_books: version >= 8,
         }
     }
 }

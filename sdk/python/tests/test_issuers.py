@@ -8,9 +8,9 @@ from conftest import signed
 from tidewater import Forbidden, Outbox, Outcome, Wallet, reference
 
 
-@pytest.mark.parametrize("localnet", ["--private"], indirect=True)
+@pytest.mark.parametrize("localnet", ["--private --seizure"], indirect=True)
 def test_an_issuer_seizes_and_its_regulator_reads_that(localnet, tmp_path):
-    localnet.amend("--set", "issuer_opens_USD=1", "--set", "issuer_seizes_USD=1")
+    localnet.amend("--set", "issuer_opens_USD=1")
     client, issuer, bob = localnet.client(), localnet.wallet("issuer"), localnet.bob
     assert (
         client.submit(signed(client, bob, Wallet(bytes(range(32))), 500)).outcome

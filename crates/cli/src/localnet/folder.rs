@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use tidewater_node::{Network, NetworkPlan, Site};
 use tidewater_protocol::{
-    Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters,
+    AddedParameter, Currency, CurrencyRules, Genesis, OpeningBalance, OpeningBalances, Parameters,
 };
 
 use crate::{files, wallet_file};
@@ -50,12 +50,19 @@ pub fn open_or_create(
     validators: Option<u16>,
     first_port: u16,
     is_private: bool,
+    allows_seizure: bool,
 ) -> anyhow::Result<Genesis> {
     let (path, name) = (Network::genesis_path(folder), folder.display());
     if !path.exists() {
         let is_empty = folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_empty, "{name} is not empty and holds no network; choose another --dir");
-        return create(folder, validators.unwrap_or(DEFAULT_VALIDATORS), first_port, is_private);
+        return create(
+            folder,
+            validators.unwrap_or(DEFAULT_VALIDATORS),
+            first_port,
+            is_private,
+            allows_seizure,
+        );
     }
     let genesis = Genesis::from_json(&files::read(&path)?)?;
     let size = genesis.validators.len();
@@ -79,6 +86,7 @@ fn create(
     validators: u16,
     first_port: u16,
     is_private: bool,
+    allows_seizure: bool,
 ) -> anyhow::Result<Genesis> {
     let sites = sites(validators, first_port)?;
     let mut balances = Vec::new();
@@ -96,10 +104,14 @@ fn create(
         currencies.push(CurrencyRules { currency, issuer, exponent: 2, recovery_key, reserve });
     }
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut parameters = Parameters::for_machines(sites.len(), cores as f64 / sites.len() as f64);
+    for (_, currency) in ISSUERS.into_iter().filter(|_| allows_seizure) {
+        parameters = parameters.with(AddedParameter::IssuerSeizes(currency), 1);
+    }
     let mut network = Network::new(NetworkPlan {
         name: NAME.into(),
         seed: rand::random(),
-        parameters: Parameters::for_machines(sites.len(), cores as f64 / sites.len() as f64),
+        parameters,
         currencies,
         opening_balances: OpeningBalances::new(balances)?,
         sites,

@@ -43,6 +43,9 @@ pub struct Localnet {
     /// In a new network, reading takes a key or a pass, as it does in a real one.
     #[arg(long)]
     private: bool,
+    /// In a new network, the issuers may take money from frozen accounts.
+    #[arg(long)]
+    seizure: bool,
 }
 
 impl Localnet {
@@ -52,8 +55,13 @@ impl Localnet {
         upgrade::run(&self.dir, output)?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
-        let genesis =
-            folder::open_or_create(&self.dir, self.validators, self.first_port, self.private)?;
+        let genesis = folder::open_or_create(
+            &self.dir,
+            self.validators,
+            self.first_port,
+            self.private,
+            self.seizure,
+        )?;
         let _lock = folder::lock(&self.dir)?;
         let size = genesis.validators.len();
         output.say(format!("Starting {size} validators in {} ...\n", self.dir.display()))?;

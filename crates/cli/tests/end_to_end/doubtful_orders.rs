@@ -158,7 +158,7 @@ fn an_order_that_a_handover_has_made_stale_is_not_called_refused() {
     let (mut command, began) = (folder.command(&format!("{send} --valid-for 8s")), Instant::now());
     let mut sending = Process(command.stdout(Stdio::null()).spawn().unwrap());
     eventually("it is being signed", || folder.path("asked").exists());
-    crate::upgrade::amend(&folder, "any", "--set issuer_seizes_USD=1");
+    crate::upgrade::amend(&folder, "any", "--set issuer_opens_MXN=1");
     std::thread::sleep(Duration::from_millis(7_200).saturating_sub(began.elapsed()));
     fs::remove_file(folder.path("held")).unwrap();
     let code = sending.0.wait().unwrap().code();

@@ -11,7 +11,6 @@ use tidewater_testkit::expect_failure;
 
 use crate::connector::Connector;
 use crate::feed::{network_that_can_accept_a_loss, network_that_can_go_back};
-use crate::handovers::{amend, founders};
 use crate::harness::{ALICE, BOB, Folder};
 use crate::upgrade::{start_all, take_turn, unpack};
 
@@ -203,8 +202,7 @@ async fn seize_plainly(folder: &Folder) -> String {
 #[tokio::test]
 async fn a_seizure_without_an_outbox_is_not_made_again_by_one() {
     let folder = Folder::new();
-    let _network = folder.localnet(4);
-    amend(&folder, "powers", "--set issuer_seizes_USD=1", &founders());
+    let _network = folder.localnet_with("--seizure");
     let [first, again] = seize_twice(&folder).await;
     assert_eq!(first, again);
     folder.run("--json audit --validator 1").json(0);

@@ -13,29 +13,27 @@ fn a_quorum_cannot_seize_money_whose_holder_has_had_no_time_to_leave() {
         .map(|it| folder.run(&format!("wallet new {it} --for {ISSUER}")).output.trim().to_owned());
     let reset = format!("--reset-issuer USD --signing-key {signing} --recovery-key {recovery}");
     let before = crate::pay_file::balance(&folder);
-    amend(&folder, "coup", &format!("{reset} --set issuer_seizes_USD=1"), &founders());
+    folder
+        .run(&format!("governance draft {reset} --set issuer_seizes_USD=1 --out both"))
+        .assert_fails_with("only in genesis");
+    amend(&folder, "coup", &reset, &founders());
     folder.run(&format!("--json wallet freeze {BOB} --key ours.key")).json(0);
     folder.run(&format!("wallet seize {BOB} --amount 2 --key ours.key"));
     let after = crate::pay_file::balance(&folder);
-    tidewater_testkit::expect_failure("admitted-9", "is taken", || {
-        assert!(after == before, "his money is taken");
-    });
+    assert!(after == before, "his money is taken");
 }
 
 #[test]
 fn an_issuer_vets_and_seizes_only_while_the_members_allow_it() {
     let folder = Folder::new();
-    let _localnet = folder.localnet(4);
+    let _localnet = folder.localnet_with("--seizure");
     let seize = |reference| {
         folder.run(&format!(
             "--json wallet seize {BOB} --amount 2 --key {ISSUER} --reference {reference}"
         ))
     };
     let balance = || crate::pay_file::balance(&folder);
-    let before = balance();
     folder.run(&format!("--json wallet freeze {BOB} --key {ISSUER}")).json(0);
-    assert_ne!(seize("COURT-1").code, 0);
-    assert_eq!(balance(), before);
 
     folder
         .run("governance draft --set issuer_seizes_UDS=1 --out typo")
@@ -43,7 +41,7 @@ fn an_issuer_vets_and_seizes_only_while_the_members_allow_it() {
     folder
         .run("governance draft --set issuer_seizes_USD=2 --out two")
         .assert_fails_with("from 0 to 1");
-    amend(&folder, "powers", "--set issuer_opens_USD=1 --set issuer_seizes_USD=1", &founders());
+    amend(&folder, "powers", "--set issuer_opens_USD=1", &founders());
     assert_eq!(seize("COURT-1").json(0)["id"], seize("COURT-1").json(0)["id"]);
     let lines = folder.run(&format!("--json statement {BOB}")).json(0)["lines"].clone();
     let amounts =
@@ -65,7 +63,9 @@ fn an_issuer_vets_and_seizes_only_while_the_members_allow_it() {
 
     amend(&folder, "no-more", "--set issuer_seizes_USD=0", &founders());
     folder.run(&format!("--json wallet freeze {BOB} --key {ISSUER}")).json(0);
+    let before = balance();
     assert_ne!(seize("COURT-2").code, 0);
+    assert_eq!(balance(), before);
     folder.run("--json audit --validator 1").json(0);
 }
 

@@ -1,7 +1,11 @@
 //! Claims in books: when they pass, and what is entered (B3, B4, B6, B8).
 
+use std::num::NonZeroU16;
+
 use smallvec::SmallVec;
-use tidewater_protocol::{BookClaim, Head, Leg, Reference, Rejection, Signatory, WalletId};
+use tidewater_protocol::{
+    BookClaim, Head, HoldTerms, Leg, Reference, Rejection, Signatory, WalletId,
+};
 
 use super::{Failure, Posting, Request, is_signing_key};
 use crate::BookNumber;
@@ -52,6 +56,34 @@ impl Posting<'_> {
     ) -> Result<(), Rejection> {
         let has_room = self.books.without_account_count < BookClaim::MOST_BOOKS_WITHOUT_ACCOUNT;
         self.check_books_with(claims, (is_paid || has_room).then_some(resolver))
+    }
+
+    /// Whether claims that have passed would open a book without an account, and no place is free (B6).
+    pub(super) fn needs_paid_place(&self, claims: &[Claim]) -> bool {
+        self.books.without_account_count >= BookClaim::FREE_BOOKS_WITHOUT_ACCOUNT
+            && self.governance.configuration().rules().paid_books
+            && claims.iter().any(|it| self.books.find(it.hash).is_none() && !self.has_account(it))
+    }
+
+    /// The hold's first payer pays for that place, if it has named this resolver. A stranger who
+    /// releases an expired hold must not cost it anything.
+    pub(super) fn lock_reserve_for_book(
+        &mut self,
+        terms: &HoldTerms,
+        resolver: WalletId,
+    ) -> Result<(), Rejection> {
+        let (leg, refusal) = (terms.legs[0], Rejection::NoAccount);
+        let mut control = self.controls.copy_of(leg.from);
+        let (currency, count) = match control.book_reserves {
+            Some((currency, count)) => (currency, count.checked_add(1).ok_or(refusal)?),
+            None => (leg.currency, NonZeroU16::MIN),
+        };
+        let reserve = self.accounts.reserve(currency).filter(|_| resolver == terms.resolver);
+        let account = self.accounts.find(control.wallet, currency);
+        self.check_funds(account, reserve.ok_or(refusal)?, Some(&control)).map_err(|_| refusal)?;
+        control.book_reserves = Some((currency, count));
+        self.undo_log.put_control(self.controls, leg.from, control);
+        Ok(())
     }
 
     /// If the `exempt` wallet has no account, its book opens only once a key is entered.
@@ -141,7 +173,7 @@ impl Posting<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::{Action, Currency, HoldTerms, Order, Outcome};
+    use tidewater_protocol::{Action, BlockResults, Currency, Order, Outcome, Transfer, codec};
     use tidewater_testkit::{START, TestNetwork};
 
     use super::*;
@@ -177,28 +209,91 @@ mod tests {
         assert_eq!(ledger.books.without_account_count, BookClaim::MOST_BOOKS_WITHOUT_ACCOUNT - 1);
     }
 
-    /// The room is shared and never freed, so whoever takes a place in it must pay for that.
+    /// A ledger in which so many resolvers have opened a book without an account.
+    fn with_places_taken(network: &TestNetwork, count: u32) -> Ledger {
+        let mut ledger = Ledger::new(&network.committee, &network.opening_balances);
+        ledger.books.without_account_count = count;
+        ledger.begin_block(&network.block(network.committee.root(), START, &[]));
+        ledger
+    }
+
+    /// Wallet 0 holds `amount` for `resolver`, which settles `paid` of it under a claim, or releases it.
+    fn resolve(network: &TestNetwork, resolver: u64, amount: u64, paid: u64) -> [Transfer; 2] {
+        let (legs, wallet) =
+            (vec![network.leg(0, 1, Currency::USD, amount)], network.wallet(resolver));
+        let terms = Box::new(HoldTerms { legs, resolver: wallet, expiry: START, lock: None });
+        let hold = network.signed(&[(0, 0)], Action::Hold { terms: terms.clone() });
+        let action = match paid {
+            0 => Action::Release { terms, hold: hold.id() },
+            _ => Action::Settle { terms, hold: hold.id(), amounts: vec![paid], secret: None },
+        };
+        [hold, claimed_by(network, resolver, action)]
+    }
+
+    fn claimed_by(network: &TestNetwork, wallet: u64, action: Action) -> Transfer {
+        let head = Head::first(network.committee.network(), network.wallet(wallet));
+        let claims = vec![BookClaim { signer: 0, head, key: Reference([1; 16]) }];
+        let signers = [(wallet, wallet)];
+        network.cosign(&signers, &Order { claims, ..network.draft(&signers, action) })
+    }
+
+    fn last_outcome(ledger: &mut Ledger, transfers: &[Transfer]) -> Outcome {
+        let instructions = Vec::from_iter(transfers.iter().map(Instruction::from));
+        ledger.apply(&instructions)[transfers.len() - 1].outcome().unwrap()
+    }
+
+    fn spendable(network: &TestNetwork) -> u64 {
+        let ledger = Ledger::new(&network.committee, &network.opening_balances);
+        let (height, payer) = (network.committee.root().height, network.wallet(0));
+        ledger.balance(payer, Currency::USD, height).unwrap().0.amount
+            - ledger.settings(payer, Currency::USD, height).unwrap().locked
+    }
+
+    /// The room is shared and never freed, so whoever would use it up must pay for that.
     #[test]
     fn b6_a_book_without_an_account_is_not_free() {
-        let network = TestNetwork::new(1);
-        let mut ledger = Ledger::new(&network.committee, &network.opening_balances);
-        let (root, payer, resolver) =
-            (network.committee.root(), network.wallet(0), network.wallet(90));
-        let spendable = ledger.balance(payer, Currency::USD, root.height).unwrap().0.amount
-            - ledger.settings(payer, Currency::USD, root.height).unwrap().locked;
-        ledger.begin_block(&network.block(root, START, &[]));
-        let legs = vec![network.leg(0, 1, Currency::USD, 500)];
-        let terms = Box::new(HoldTerms { legs, resolver, expiry: START, lock: None });
-        let hold = network.signed(&[(0, 0)], Action::Hold { terms: terms.clone() });
-        let head = Head::first(network.committee.network(), resolver);
-        let claims = vec![BookClaim { signer: 0, head, key: Reference([1; 16]) }];
-        let draft = network.draft(&[(90, 90)], Action::Release { terms, hold: hold.id() });
-        let release = network.cosign(&[(90, 90)], &Order { claims, ..draft });
-        let all = network.transfer(0, 1, spendable);
-        let outcome = ledger.apply(&[&hold, &release, &all].map(Instruction::from))[2].outcome();
-        let is_free = ledger.books.without_account_count == 1 && outcome == Some(Outcome::Applied);
-        tidewater_testkit::expect_failure("admitted-11", "for nothing", || {
-            assert!(!is_free, "a place is taken for nothing");
-        });
+        let free = BookClaim::FREE_BOOKS_WITHOUT_ACCOUNT;
+        for (version, taken, reserves) in [(8, free, 3), (8, free - 2, 1), (8, 0, 0), (7, free, 0)]
+        {
+            let network = TestNetwork::new(1).founded_with_version(version);
+            let mut ledger = with_places_taken(&network, taken);
+            for resolver in 90..93 {
+                let outcome = last_outcome(&mut ledger, &resolve(&network, resolver, 500, 0));
+                assert_eq!(outcome, Outcome::Applied);
+            }
+            let reserve = ledger.accounts.reserve(Currency::USD).unwrap();
+            let left = spendable(&network) - reserves * reserve;
+            let outcomes =
+                [left + 1, left].map(|it| last_outcome(&mut ledger, &[network.transfer(0, 1, it)]));
+            assert_eq!(
+                outcomes,
+                [Outcome::rejected(Rejection::InsufficientFunds), Outcome::Applied]
+            );
+            let control = ledger.controls.copy_of(network.wallet(0));
+            assert_eq!(codec::decode(&codec::encode(&control)).ok(), Some(control));
+            ledger.roll_back();
+            assert_eq!(ledger.controls.copy_of(network.wallet(0)).book_reserves, None);
+        }
+    }
+
+    #[test]
+    fn b6_a_place_that_nobody_pays_for_is_refused_and_the_hold_stays() {
+        let (network, free) = (TestNetwork::new(1), BookClaim::FREE_BOOKS_WITHOUT_ACCOUNT);
+        let (mut ledger, all) = (with_places_taken(&network, free), spendable(&network));
+        let refused = Outcome::rejected(Rejection::NoAccount);
+        let [hold, whole] = resolve(&network, 90, all, all);
+        let Ok(Action::Hold { terms }) = hold.action() else { unreachable!() };
+        let release = Action::Release { terms, hold: hold.id() };
+        assert_eq!(last_outcome(&mut ledger, &[hold, whole]), refused);
+
+        let later = START + std::time::Duration::from_secs(1);
+        let first = network.block(network.committee.root(), START, &[]).reference();
+        let (height, block) = (first.height, first.digest);
+        ledger.finish_block(BlockResults { height, block, entry_count: 2, ..ledger.tip });
+        ledger.begin_block(&network.block(first, later, &[]));
+        let by = |wallet| [claimed_by(&network, wallet, release.clone())];
+        assert_eq!(last_outcome(&mut ledger, &by(91)), refused);
+        assert_eq!(last_outcome(&mut ledger, &by(90)), Outcome::Applied);
+        assert_eq!(ledger.books.without_account_count, free + 1);
     }
 }

@@ -87,7 +87,7 @@ impl Posting<'_> {
             let account = self.debited(leg, index).expect("the hold has debited it");
             self.undo_log.move_money(self.accounts, [(account, false)], leg.amount);
         }
-        self.for_each_leg(&terms.legs, |entry, &leg, index| {
+        let pay_out = |entry: &mut Self, leg: Leg, index: usize| {
             let Some(amount @ 1..) = amounts.map(|amounts| amounts[index]) else { return Ok(()) };
             let parties @ [from, _] = entry.parties[index];
             let controls @ [_, payee] = parties.map(|it| entry.controls.get(it));
@@ -96,7 +96,14 @@ impl Posting<'_> {
                 return Err(Rejection::ConsentRequired);
             }
             entry.move_money(&Leg { amount, ..leg }, index, entry.controls.find(from))
-        })?;
+        };
+        let must_pay = !is_paid && self.needs_paid_place(request.book_claims());
+        let paid_out = self.for_each_leg(&terms.legs, |entry, &leg, index| {
+            pay_out(entry, leg, index)?;
+            let is_due = must_pay && index + 1 == terms.legs.len();
+            if is_due { entry.lock_reserve_for_book(terms, resolver) } else { Ok(()) }
+        });
+        paid_out.map_err(|(leg, it)| (if it == Rejection::NoAccount { 0 } else { leg }, it))?;
         self.put(Hold::vacant(id));
         self.keep(request, claims, charges);
         Ok(())

@@ -273,7 +273,8 @@ impl Posting<'_> {
         }
         if is_first {
             let reserve = self.accounts.reserve(currency).ok_or(Rejection::InsufficientFunds)?;
-            self.check_funds(self.accounts.find(control.wallet, currency), reserve, None)?;
+            let account = self.accounts.find(control.wallet, currency);
+            self.check_funds(account, reserve, Some(&control))?;
             control.reserve_currency = Some(currency);
         }
         let numbers = (control.sequence, control.recovery_sequence);

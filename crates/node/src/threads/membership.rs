@@ -8,6 +8,7 @@ use tidewater_validator::Input;
 use super::Stop;
 use crate::ValidatorKeys;
 use crate::parts::Parts;
+use crate::recovery::former_member::note_undone_handovers;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Time for a declaration to be executed here. Then it is made again, if it is still due.
@@ -30,6 +31,7 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
                 declare_at = now + DECLARATION_GAP;
             }
         }
+        note_undone_handovers(parts, &seat);
         reader.set_link_keys(parts.identity.keyring.link_keys());
         parts.erase_retired_keys(&seat);
         let has_new_block = reader.head().height > seat.committee.root().height;
@@ -52,8 +54,10 @@ fn declare(parts: &Parts, governance: &Governance) -> bool {
     // This goes first, or the change might be taken for a move.
     let mut due = Vec::from_iter(governance.in_place_declaration_due(&link_keys));
     let executed_at = parts.queries.reader.head().timestamp;
+    let held_back = governance.change_to_hold_back(&link_keys, executed_at);
     for &link_key in &link_keys {
-        let own = governance.declarations_due(link_key, is_whole, parts.newest_version);
+        let mut own = governance.declarations_due(link_key, is_whole, parts.newest_version);
+        own.retain(|it| Some(it.subject) != held_back);
         let renewal = governance.renewal_due(link_key, is_whole, executed_at);
         due.extend(own.into_iter().chain(renewal).map(|ready| (link_key, ready)));
     }

@@ -101,6 +101,18 @@ impl Governance {
                 "{name} needs protocol version {version}; raise the version first"
             )));
         }
+        // E35. No notice would help, since a quorum can take the issuer's keys and freeze at once.
+        let mut held = self.configuration.currencies.iter().map(|it| it.currency);
+        let is_turned_on =
+            |it: &_| next.issuer_seizes(*it) && !self.configuration.issuer_seizes(*it);
+        if self.configuration.rules().fixed_seizure
+            && let Some(currency) = held.find(is_turned_on)
+        {
+            return Err(unworkable(format!(
+                "issuer_seizes_{currency} can be set to 1 only in genesis, or in the amendment that \
+                 adds the currency: those who hold {currency} now took it without that risk"
+            )));
+        }
         let mut taken: BTreeSet<_> =
             self.key_changes.values().flat_map(|it| fingerprints(&it.member)).collect();
         for (name, key) in amendment.changes.iter().flat_map(new_keys) {

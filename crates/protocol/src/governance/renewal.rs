@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::entry::Ready;
 use super::key_changes::PendingKeyChange;
 use super::state::Governance;
-use crate::{LinkKey, Timestamp};
+use crate::{Digest, LinkKey, Timestamp};
 
 /// For how long declarations are fresh after they were called for: time to order one several times.
 const FRESH_TIME: Duration = Duration::from_secs(10);
@@ -63,6 +63,18 @@ impl Governance {
         let opens_at = self.key_changes_due_at() - self.gathering_time();
         let is_stale = |since| since < opens_at || self.is_old(since, now);
         opens_at <= now && self.lapsing_since(change).is_some_and(is_stale)
+    }
+
+    /// The change that a validator with all of these keys must not declare yet. Before version 8 that for
+    /// a new voting key in place would never lapse, so it is made only when a later one would be renewed.
+    pub fn change_to_hold_back(&self, link_keys: &[LinkKey], now: Timestamp) -> Option<Digest> {
+        let own = self.key_changes.values().find(|it| link_keys.contains(&it.member.link_key))?;
+        let present = self.configuration.member(own.member.governance_key)?;
+        let could_be_lost = present.public_key != own.member.public_key
+            && link_keys.contains(&present.link_key)
+            && !own.is_stolen_or_lost;
+        let is_early = now + self.gathering_time() < self.key_changes_due_at();
+        (could_be_lost && is_early && !self.configuration.rules().fresh_keys).then_some(own.hash)
     }
 
     /// What the validator with the new keys has to declare once more, after a block dated `now`.

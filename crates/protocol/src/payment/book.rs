@@ -133,8 +133,10 @@ pub struct BookClaim {
 impl BookClaim {
     /// The most claims in an order.
     pub const MOST: usize = 8;
-    /// The most books that resolvers without an account can open (B6). No reserve pays for those.
+    /// The most books that resolvers without an account can open (B6).
     pub const MOST_BOOKS_WITHOUT_ACCOUNT: u32 = 1 << 20;
+    /// So many of them are free. From version 8, each further one locks a reserve of its hold's payer.
+    pub const FREE_BOOKS_WITHOUT_ACCOUNT: u32 = 1 << 19;
     pub(crate) const BYTES: usize = 37;
 
     pub(crate) fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {

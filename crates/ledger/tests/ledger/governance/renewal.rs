@@ -133,3 +133,24 @@ fn g17_new_keys_in_place_are_not_seated_on_a_declaration_from_long_ago() {
     it.declare_again();
     assert!(it.state().configuration().validators.contains(&it.member(1, 1)));
 }
+
+/// There its declaration would never lapse.
+#[test]
+fn g17_before_version_8_new_keys_in_place_are_declared_only_just_before_their_handover() {
+    for (version, waits) in [(6, true), (7, true), (8, false)] {
+        let mut it = Council::on(TestNetwork::new(4).founded_with_version(version));
+        let waits_at = |it: &Council, member, generations: &[u16]| {
+            let keys = Vec::from_iter(generations.iter().map(|&of| it.member(member, of).link_key));
+            it.state().change_to_hold_back(&keys, it.books.ledger.head().timestamp).is_some()
+        };
+        it.change_keys(0, 1).unwrap();
+        assert!(!waits_at(&it, 0, &[0, 1]));
+        it.ready_with_new_keys(0, 1);
+        it.change_keys(1, 1).unwrap();
+        assert_eq!((waits_at(&it, 1, &[0, 1]), waits_at(&it, 1, &[1])), (waits, false));
+        it.wait(KEY_CHANGE_INTERVAL_MS - 10_000);
+        assert_eq!(waits_at(&it, 1, &[0, 1]), waits);
+        it.wait(6_000);
+        assert!(!waits_at(&it, 1, &[0, 1]));
+    }
+}

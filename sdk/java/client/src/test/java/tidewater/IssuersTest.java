@@ -14,8 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 class IssuersTest {
   @Test
   void anIssuerSeizesAndItsRegulatorReadsThat(@TempDir Path folder) throws Exception {
-    try (var localnet = new Localnet(folder, "--private")) {
-      localnet.amend("--set", "issuer_opens_USD=1", "--set", "issuer_seizes_USD=1");
+    try (var localnet = new Localnet(folder, "--private", "--seizure")) {
+      localnet.amend("--set", "issuer_opens_USD=1");
       Client client = localnet.client();
       Wallet issuer = localnet.wallet("issuer");
       Wallet bob = localnet.wallet("bob");
