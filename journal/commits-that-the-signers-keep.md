@@ -23,7 +23,7 @@ A validator gives its signer each commit that holds an election's winner. The dr
 
 One commit covers all. A block with a commit certificate of its own is extended by every later QC. So the two branches part above the last such block, and the next commit holds the whole difference.
 
-This deleted the trail of votes, its ballots, and the count of rounds. The roll call gained one condition: each member must have answered *about the highest block*, which it may first have to learn of. That costs one more ping, 0.4 s. A member hands what it learns to its own signer, so a restart waits for nobody.
+This deleted the trail of votes, its ballots, and the count of rounds. The roll call gained one condition: each member must have answered *about the highest block*, which it may first have to learn of. That costs one more ping, 0.4 s. We first asked that only in the roll call, and then saw that a liar could show its QC just afterwards. A member hands what it learns to its own signer, so a restart waits for nobody.
 
 The same commits prove a time. The first of each day is kept too, so one signer now dates the loss block however far ahead the lost blocks were ([ebb-4](bugs/ebb-4-a-rejected-order-outlives-the-loss-block.md)).
 

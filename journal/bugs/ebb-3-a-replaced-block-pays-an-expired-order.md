@@ -18,8 +18,8 @@
 All then go back to the backups, and the signers of B, C and D are lost, or only knew their votes' ranks, like those of [an earlier release](tide-4-older-signers-kept-no-elections.md). Every file that is left is the same in both histories. To run X pays an expired order in the first. To drop it voids, in the second, a receipt whose batch three members still hold. We run it.
 The marked test is `s15_a_replaced_block_pays_nothing_although_the_signers_have_lost_their_votes`.
 
-A signer also lacks the commit if it was away just then, or has had 4,096 later ones. And a liar that shows a QC only after the roll call is refused only by those who have the commit by then, so it needs over f signers without it.
+A signer also lacks the commit if it was away just then, or has had 4,096 later ones.
 
-**Tests.** Ordering's `landmarks.rs`, which has a member left out, an election that commits nothing, a restart, forged commits and random faults. On whole nodes, `s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing` and `s15_a_replaced_block_pays_nothing_if_one_signer_is_left_and_a_member_is_left_out`. Those repeat their set-up only by what a client is told. The model again checks that no later candidate passes over a final block.
+**Tests.** Ordering's `landmarks.rs`, which has a member left out, an election that commits nothing, a restart, a QC that a liar shows late, forged commits and random faults. On whole nodes, `s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing` and `s15_a_replaced_block_pays_nothing_if_one_signer_is_left_and_a_member_is_left_out`. Those repeat their set-up only by what a client is told. The model again checks that no later candidate passes over a final block.
 
 **Cost.** See the design.

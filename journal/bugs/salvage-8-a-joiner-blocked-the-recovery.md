@@ -10,6 +10,6 @@
 
 **Test.** `s11_after_a_loss_the_members_go_on_from_one_that_lacks_older_history`.
 
-**What is left.** A member that has joined has no seal until it has executed up to the newest cut. If the others fail before that, nothing proves its checkpoint, and one member's word must not decide every balance. The script that found this hits that time, and still fails. The cure is to fetch the seal before the join, and to store it with the checkpoint.
+**What is left.** A member that has joined has no seal until it has executed up to the newest cut. If the others fail before that, nothing proves its checkpoint, and one member's word must not decide every balance. The script that found this hits that time, and still fails. The cure is to fetch the seal before the join, and to store it with the checkpoint. That is not built. Members keep only their newest seal, and a join aims at the newest checkpoint, which may have none yet. So it would end the fault only if every join waited for a seal, and with a third down seals wait for the slowest member. The seal also needs a file of its own, since the store's allows trimming.
 
 **Cost.** The history between the backups and that checkpoint stays lost. The balances do not.

@@ -82,7 +82,11 @@ impl Landmarks {
     /// What a peer needs, if its highest block is `certified` and it takes any time up to `believed`.
     pub fn shown(&self, certified: BlockRef, believed: Timestamp) -> Vec<Commit> {
         let latest = self.0.iter().max_by_key(|it| time_of(it)).filter(|it| time_of(it) > believed);
-        self.deepest(certified).into_iter().chain(latest).cloned().collect()
+        let dated = latest.map(|it| {
+            let first = it.blocks.iter().rposition(|block| !block.header().marks_loss());
+            Commit { blocks: it.blocks[first.unwrap_or(0)..].to_vec(), proof: it.proof.clone() }
+        });
+        self.deepest(certified).cloned().into_iter().chain(dated).collect()
     }
 
     /// Takes a peer's, if it is true and tells more than the others. So few are ever verified.

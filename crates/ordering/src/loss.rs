@@ -134,14 +134,13 @@ impl View {
         landmarks.into_iter().filter_map(take).map(|it| it.into_inner()).collect()
     }
 
-    /// S15: whether `peer` has yet to say if its signer knows of a commit that has replaced our highest block.
-    pub fn may_know_more(&self, peer: ValidatorIndex) -> bool {
-        let (Acceptances { claims, compared, .. }, kept) =
-            (&self.acceptances, self.safety.certified());
+    /// S15: whether `peer` has yet to say if its signer knows of a commit that has replaced this block.
+    pub fn may_know_more(&self, peer: ValidatorIndex, kept: &Vote) -> bool {
+        let Acceptances { claims, compared, .. } = &self.acceptances;
         claims.contains_key(&peer)
             && kept.block.height > self.proven_height()
-            && self.is_first_loss_block_due(&kept)
-            && compared.get(&peer) != Some(&kept.block.rank())
+            && self.is_first_loss_block_due(kept)
+            && compared.get(&peer) < Some(&kept.block.rank())
     }
 
     /// S16: call it when the handshake ends. The kept blocks may end with the loss block of an earlier loss.
@@ -186,6 +185,11 @@ impl View {
     /// lost commit has replaced it (S15). It was then never final, and its orders may have been called expired.
     pub fn parent_of_candidate(&self, certified: Vote, chain: &Chain) -> Option<Vote> {
         let (mut kept, committee) = (certified, &self.committee);
+        // A liar may have kept this QC from the roll call.
+        let is_unasked = |peer| self.may_know_more(peer, &certified);
+        if self.acceptances.own.is_some() && committee.members().any(is_unasked) {
+            return None;
+        }
         while self.is_first_loss_block_due(&kept)
             && kept.block.height > self.proven_height()
             && self.acceptances.landmarks.replace(kept.block)

@@ -85,7 +85,9 @@ impl RollCall {
         // A handover may be all that is left of its epoch, and the members must then give it up.
         let lacks_root = move |peer| peer == me && self.held < root;
         let is_awaited = move |&(&peer, claim): &(_, &Option<_>)| {
-            lacks_root(peer) || !claim.is_some_and(is_proven) || view.may_know_more(peer)
+            lacks_root(peer)
+                || !claim.is_some_and(is_proven)
+                || view.may_know_more(peer, &view.safety.certified())
         };
         open.filter(is_awaited).map(|(&peer, _)| peer)
     }

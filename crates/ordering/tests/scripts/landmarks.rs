@@ -136,6 +136,28 @@ fn s15_nobody_signs_before_every_signer_has_been_asked_about_the_highest_block()
 }
 
 #[test]
+fn s15_so_it_is_if_a_liar_shows_that_block_only_after_the_roll_call() {
+    let mut loss = replaced(4, ms(0), ms(0));
+    let modest = loss.network.sync_info(1);
+    loss.accept(&[], &[3]);
+    loss.network.crash(0);
+    let liar = loss.network.node_mut(0);
+    (liar.acceptance, liar.roll_call) = Default::default();
+    loss.network.start(0);
+    loss.network.meddle(move |letter| match (letter.from, &mut letter.message) {
+        (0, Message::Pong(pong)) => pong.sync_info = modest.clone(),
+        (_, Message::Proposal(_)) | (0, _) => letter.is_lost = true,
+        _ => {}
+    });
+    loss.network.run(ms(5_000));
+    assert!((1..4).all(|it| loss.network.machine(it).status().awaited.is_empty()));
+    loss.network.meddle(|letter| letter.is_lost = letter.to == 3 || letter.from == 3);
+    loss.network.run(ms(20_000));
+    loss.network.heal();
+    assert!(loss.count_left_out() > 0);
+}
+
+#[test]
 fn s15_a_liar_undoes_no_block_by_a_forged_commit_or_by_one_that_agrees() {
     let mut network = Network::local(4);
     network.load(&network.everyone(), ms(2_000));
