@@ -187,8 +187,20 @@ fn t2_a_bare_quorum_with_a_fast_clock_pays_nothing_until_that_is_set_right() {
     assert!(later.all(|it| it.position().is_some()));
     assert!(run.latencies(38.0..40.0).max().unwrap() < MOST_ERROR);
     tidewater_testkit::expect_failure("listed-14", "no receipt", || {
-        assert!(first < lost_at + RECOVERY, "no receipt until {first}");
+        let wait = run.latencies(12.0..18.0).max();
+        let is_in_time = first < lost_at + RECOVERY && wait.is_some_and(|it| it < MOST_ERROR);
+        assert!(is_in_time, "no receipt until {first}");
     });
+}
+
+/// A running validator ignores the jump, so its date stays right. V5 goes by the system clock all the same.
+#[test]
+fn p6_a_bare_quorum_pays_although_a_system_clock_has_jumped_ahead() {
+    let jump = "[[fault]]\nkind = 'clock-skew'\nwho = [3]\nat_s = 3\nfor_s = 15\namount = 3e10";
+    let faults = FaultPlan::parse_for(&format!("{ONE_CRASH}\n{jump}"), 4).unwrap();
+    let found = simulate(&Scenario::calm(4, 0).with_faults(faults), None).violations;
+    assert!(found.iter().all(|it| it.detail.starts_with("with a system clock ahead")), "{found:?}");
+    tidewater_testkit::expect_failure("listed-14", "no new receipt", || assert_eq!(found, []));
 }
 
 #[test]

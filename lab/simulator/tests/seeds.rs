@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Mutex;
 
 use tidewater_checker::{Promise, Violation};
 use tidewater_protocol::Parameters;
@@ -51,9 +52,8 @@ fn four_validators_keep_every_promise_under_every_kind_of_fault() {
     let summary = drawn(4, 0..200);
     // Only real processes can be wiped in turn. Drawn seeds do that with several faults.
     assert!(!summary.faults.contains_key(&FaultKind::WipeInTurn));
-    // Drawn hosts have no cores to take away. The starved situations do.
+    // Drawn hosts have no cores to take away. Wide seeds draw this fault and planned stops.
     assert!(!summary.faults.contains_key(&FaultKind::SlowCpu));
-    // Planned stops are in `maintenance.rs`.
     assert!(!summary.faults.contains_key(&FaultKind::Restart));
     // Changes, and the lies about them, are drawn in `handovers.rs`.
     assert_eq!(summary.faults.len(), FaultKind::LieToClients as usize - 7);
@@ -223,35 +223,36 @@ fn a_flooder_that_keeps_within_its_cap_fills_it_and_is_never_muted() {
     assert!(mutes == 0 && share_of_cap > 0.9, "{mutes} mutes, {share_of_cap} of the cap");
 }
 
+/// Whether liars win an election depends on the seed and on the version, so seeds run until they have.
 #[test]
 fn leaders_that_stretch_the_patience_drag_only_for_a_while() {
     let situation = Situation::named("leaders-stretch-patience").unwrap();
-    let mut scenario = situation.scenario(31, 0);
-    scenario.version = 6;
-    (scenario.workload.rate_per_s, scenario.workload.seconds) = (50.0, 45.0);
-    let run = all_acked(simulate(&scenario, None));
-    assert_eq!(run.violations, []);
-    assert!(run.latencies(5.0..9.0).any(|latency| latency.as_millis() > 1_500), "nobody dragged");
-    assert!(run.latencies(0.0..45.0).all(|latency| latency.as_millis() < 3_000));
-    let longest = run.latencies(9.0..45.0).max().unwrap();
-    assert!(longest.as_millis() < 1_500, "they drag again, for up to {longest:?}");
-}
-
-/// The limits above hold in seed 0 of version 6 because an honest validator wins its election. They
-/// must whenever one does, and each win of a liar may add only so much (ordering-12).
-#[test]
-fn leaders_that_stretch_the_patience_drag_longer_only_by_the_elections_that_they_win() {
-    let situation = Situation::named("leaders-stretch-patience").unwrap();
-    passing(0..5, |seed| {
+    let misses = Mutex::new(Vec::new());
+    let run = |seed| {
         let mut scenario = situation.scenario(31, seed);
-        (scenario.workload.rate_per_s, scenario.workload.seconds) = (50.0, 20.0);
+        (scenario.workload.rate_per_s, scenario.workload.seconds) = (50.0, 45.0);
         let run = all_acked(simulate(&scenario, None));
         let [first, last] = [0, run.chain.len() - 1].map(|it| run.chain[it].header().draw);
         let is_liars = |&draw: &u64| run.liars.contains(&scenario.winner_of(draw));
-        let added_s = 2.5 * (first + 1..=last).take_while(is_liars).count() as f64;
-        assert!(run.latencies(0.0..20.0).all(|it| it.as_secs_f64() < 3.0 + added_s));
-        assert!(run.latencies(9.0 + added_s..20.0).all(|it| it.as_millis() < 1_500));
+        let wins = (first + 1..=last).take_while(is_liars).count();
+        let holds_with = |added_s: f64| {
+            run.latencies(0.0..45.0).all(|it| it.as_secs_f64() < 3.0 + added_s)
+                && run.latencies(9.0 + added_s..45.0).all(|it| it.as_millis() < 1_500)
+        };
+        // Each win of a liar may add only so much (ordering-12).
+        assert!(holds_with(2.5 * wins as f64), "too slow for {wins} wins");
+        misses.lock().unwrap().extend((!holds_with(0.0)).then_some(seed));
+        let has_dragged = run.latencies(5.0..9.0).any(|latency| latency.as_millis() > 1_500);
+        assert!(has_dragged, "nobody dragged");
         run
+    };
+    let mut seeds = (0..60).step_by(5).map(|first| first..first + 5);
+    while let Some(seeds) = seeds.next().filter(|_| misses.lock().unwrap().is_empty()) {
+        passing(seeds, run);
+    }
+    let misses = misses.into_inner().unwrap();
+    expect_failure("ordering-12", "they drag", || {
+        assert!(misses.is_empty(), "they drag for too long in seeds {misses:?}");
     });
 }
 

@@ -6,7 +6,7 @@
 //! until it has a new one (S8).
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use tidewater_checker::Outage;
 use tidewater_protocol::Timestamp;
@@ -22,6 +22,8 @@ const MOST_EXTRA_SYNC_US: u64 = 100_000;
 pub struct Stability {
     /// The last of them is open-ended for as long as it goes on.
     pub outages: Vec<Outage>,
+    /// The same, if a system clock that is ahead of its validator's date is no excuse (listed-14).
+    pub outages_by_date: Vec<Outage>,
     /// The sound validators that can talk to a quorum, be they members or not.
     pub majority: Vec<HostId>,
 }
@@ -39,23 +41,39 @@ impl Stability {
 
     pub fn review(&mut self, hosts: &[Host], is_split: bool, world: &Surroundings<'_>) {
         let is_excused = is_split && !world.scenario.is_wide();
-        let mut windows = clock_windows(hosts, world).into_iter().filter(|_| !is_excused);
-        let majority = windows.find_map(|window| majority(hosts, &window, world));
-        let homes = majority.as_ref().map(|(side, _)| {
-            let is_cut_off = |home: &_| world.network.side(HostId::first(*home)) != *side;
-            world.founders.members().filter(is_cut_off).map(|home| home.0).collect::<Vec<_>>()
-        });
+        let majority_of = |counts: &dyn Fn(&Host) -> bool| {
+            let mut windows = clock_windows(hosts, world).into_iter().filter(|_| !is_excused);
+            windows.find_map(|window| {
+                majority(hosts, |host| counts(host) && is_sound(host, &window, world), world)
+            })
+        };
+        note(&mut self.outages_by_date, majority_of(&|_| true).map(|it| it.0), world);
+        let majority = majority_of(&|host| !is_system_clock_ahead(host, world));
+        note(&mut self.outages, majority.as_ref().map(|it| it.0), world);
         self.majority = majority.map(|(_, hosts)| hosts).unwrap_or_default();
+    }
 
-        let open = self.outages.last_mut().filter(|last| last.period.end == Timestamp::NEVER);
-        match open {
-            Some(open) if open.homes == homes => return,
-            Some(open) => open.period.end = world.now(),
-            None => {}
+    /// Nothing was promised to anyone in this period, which is over.
+    pub fn excuse(&mut self, period: Range<Timestamp>) {
+        for outages in [&mut self.outages, &mut self.outages_by_date] {
+            outages.insert(0, Outage { period: period.clone(), homes: None });
         }
-        if homes.as_ref().is_none_or(|homes| !homes.is_empty()) {
-            self.outages.push(Outage { period: world.now()..Timestamp::NEVER, homes });
-        }
+    }
+}
+
+/// Begins or ends an outage, given the side of the network that has a quorum now.
+fn note(outages: &mut Vec<Outage>, side: Option<u64>, world: &Surroundings<'_>) {
+    let homes = side.map(|side| {
+        let is_cut_off = |home: &_| world.network.side(HostId::first(*home)) != side;
+        world.founders.members().filter(is_cut_off).map(|home| home.0).collect::<Vec<_>>()
+    });
+    match outages.last_mut().filter(|last| last.period.end == Timestamp::NEVER) {
+        Some(open) if open.homes == homes => return,
+        Some(open) => open.period.end = world.now(),
+        None => {}
+    }
+    if homes.as_ref().is_none_or(|homes| !homes.is_empty()) {
+        outages.push(Outage { period: world.now()..Timestamp::NEVER, homes });
     }
 }
 
@@ -76,11 +94,11 @@ fn clock_windows(hosts: &[Host], world: &Surroundings<'_>) -> Vec<RangeInclusive
 /// The side of the network that has a quorum of sound validators, and those.
 fn majority(
     hosts: &[Host],
-    clock_window: &RangeInclusive<i64>,
+    is_sound: impl Fn(&Host) -> bool,
     world: &Surroundings<'_>,
 ) -> Option<(u64, Vec<HostId>)> {
     let mut sides = BTreeMap::<u64, Vec<HostId>>::new();
-    for host in hosts.iter().filter(|host| is_sound(host, clock_window, world)) {
+    for host in hosts.iter().filter(|host| is_sound(host)) {
         sides.entry(world.network.side(host.id)).or_default().push(host.id);
     }
     sides.into_iter().find(|(_, side)| has_quorum(side, hosts, world))
@@ -96,15 +114,17 @@ fn has_quorum(side: &[HostId], hosts: &[Host], world: &Surroundings<'_>) -> bool
 
 fn is_sound(host: &Host, clock_window: &RangeInclusive<i64>, world: &Surroundings<'_>) -> bool {
     let (condition, validator) = (host.condition, host.id.validator);
-    // V5: it orders nothing while its system clock is further ahead, although its date is right.
-    let tolerance = world.watch.newest_roster().committee.parameters().clock_tolerance();
-    host.awake().is_some_and(|process| {
-        clock_window.contains(&process.clock_error_us(world.now()))
-            && process.system_clock_lead(world.now()) <= tolerance
-    }) && world.watch.is_honest(validator)
+    host.awake().is_some_and(|process| clock_window.contains(&process.clock_error_us(world.now())))
+        && world.watch.is_honest(validator)
         && !world.is_signer_away(validator)
         && host.signer.mark().loss.is_none()
         && !condition.is_disk_limited
         && condition.loss <= MOST_LOSS
         && condition.extra_sync_us <= MOST_EXTRA_SYNC_US
+}
+
+/// V5: it then orders nothing, although its date is right.
+fn is_system_clock_ahead(host: &Host, world: &Surroundings<'_>) -> bool {
+    let tolerance = world.watch.newest_roster().committee.parameters().clock_tolerance();
+    host.awake().is_some_and(|process| process.system_clock_lead(world.now()) > tolerance)
 }

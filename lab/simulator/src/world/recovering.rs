@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tidewater_checker::{Outage, Promise};
+use tidewater_checker::Promise;
 use tidewater_lab_disk::Image;
 use tidewater_protocol::{Height, Timestamp};
 
@@ -80,9 +80,7 @@ impl World<'_> {
             }
         }
         self.await_recovery(&running, goal, load);
-        load.stability
-            .outages
-            .insert(0, Outage { period: began_at..self.around.now(), homes: None });
+        load.stability.excuse(began_at..self.around.now());
     }
 
     fn pass(&mut self, milliseconds: RangeInclusive<u64>, load: &mut Load) {

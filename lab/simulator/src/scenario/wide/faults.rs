@@ -137,6 +137,15 @@ impl Scenario {
         }
     }
 
+    /// Accidents of a kind that drawn seeds lack.
+    pub(super) fn add_mishaps(&mut self, kind: FaultKind, draw: &mut Draw) {
+        let end_s = self.workload.seconds;
+        for _ in 0..draw.random.random_range(1..=4) {
+            let (who, at_s) = (draw.accident().who, draw.random.random_range(0.5..end_s));
+            self.add(Fault { at_s, ..draw.fault(&[kind], who) });
+        }
+    }
+
     pub(super) fn add_cuts(&mut self, draw: &mut Draw) {
         for _ in 0..draw.random.random_range(1..=3) {
             let who = Who::Listed(draw.some(draw.validators / 2));

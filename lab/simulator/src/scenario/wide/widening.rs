@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use tidewater_scenario::FaultKind;
+
 use super::super::Scenario;
 use super::super::drawn::Draw;
 
@@ -107,6 +109,10 @@ widenings! {
     SignerOutages = "signer-outages", 20;
     /// The power fails or the disk fills at any step of a checkpoint, and of a join among liars.
     Checkpoints = "checkpoints", 50;
+    /// Any validators are told to stop and are started again, also while other faults go on.
+    PlannedStops = "planned-stops", 20;
+    /// Small hosts lose up to 80% of their CPU for a while. P6 still counts them.
+    SlowCores = "slow-cores", 60;
 }
 
 impl Widening {
@@ -129,6 +135,7 @@ impl Widening {
             ManyChanges | Moves | OddAmendments => has(Handovers),
             LateLosses => has(Handovers) && tolerates_faults && !has(Turns),
             ArchiveOutages => has(Archive),
+            SlowCores => has(SmallHosts),
             Tail => !has(Idle) && !has(Amnesia),
             Checkpoints => {
                 tolerates_faults && ![Amnesia, Turns, Handovers, Rot].into_iter().any(has)
@@ -168,6 +175,8 @@ impl Widening {
             Tail => scenario.prepare_tail(),
             SignerOutages => scenario.add_signer_outages(draw),
             Checkpoints => scenario.add_checkpoint_faults(draw),
+            PlannedStops => scenario.add_mishaps(FaultKind::Restart, draw),
+            SlowCores => scenario.add_mishaps(FaultKind::SlowCpu, draw),
             // The run itself asks for these.
             ManyChanges | Moves | OddAmendments | MixedFiles | SuddenPowerLoss | LateThreads
             | FailingReads | Scrub => {}
