@@ -1,6 +1,6 @@
 # squall-2: a slow disk and a crash stop all payments
 
-**Open.** A test of flow control on real processes found it. `a2ceeff6` has it too.
+**Fixed.** A test of flow control on real processes found it. `a2ceeff6` has it too.
 
 **How it showed.** One of four had syncs of 600 ms, and so had its signer. That cost nothing until another crashed. Then no receipt came for 12 to 30 s, again and again, even at one payment a second.
 P6 assumes "enough disk", and the simulator excuses syncs over 100 ms, so no seed had shown it. But this disk never stalls.
@@ -23,7 +23,7 @@ The simulator slows only the data folder. These are the longest times without a 
 The slow vote needs 1.5 to 3 s more to be synced. In round 8 it came together with its sender's timeout. So each round certifies a block and commits none: from second 29 to 54, rounds went from 6 to 11, the certified height from 112 to 117, and the committed height stayed at 104.
 Nothing ever lengthens the quick members' waits. The backoff applies only while no quorum answers pings, and pings touch no disk. A patient election allows the same long timeout.
 
-**What was tried.** None of it is in the product, and none is a whole fix. These are the longest gaps in the same six seeds:
+**What was tried first.** None of these was a whole fix. These are the longest gaps in the same six seeds:
 
 | change | syncs of 1 s | 1.5 s | 2 s |
 |---|--:|--:|--:|
@@ -39,7 +39,14 @@ A or B adds nothing to C. We had expected most of B, and did not trace why it do
 **A second cause lies behind the first.** With C alone and syncs of 2 s, elections succeed, but each leader is deposed within about ten seconds. With C and D one leader stays, and commits go on from second 34 to the end.
 Yet clients are told `behind` by the thousand. By our reading that is C5: a commit counts from its block's date, and these come too long after it.
 
-**Proposed fix.** C and D mend the elections, and C alone brings syncs of 1 s within P6. For slower ones, C5 must also allow for how long the quorum takes to commit.
-Liars can fall silent to bring D about, and 9 s leaves no room within P6, so it needs a lower cap or other evidence. No attack on elections was run against any of these, and nor were real processes.
+**Fix.** It has three parts. [The design](../waiting-for-slow-voters.md) has the options and the figures.
 
-**Test.** `p6_receipts_go_on_with_one_slow_disk_and_one_crash`, in the simulator, is marked. It has syncs of 2 s, and checks that either fault alone is borne.
+- L13: a late commit is waited for up to 6.75 s a step, unless a member whose vote is missing complains.
+- L5: a validator that has not voted follows the candidate that half have voted for. Its own may be better, and have come too late for the others.
+- C5: a commit that a quorum's pongs show to be the newest keeps a validator ready, however old its block is. H11 still goes by the date.
+
+**Tests.** `p6_receipts_go_on_with_one_slow_disk_and_one_crash` has lost its mark. New are the one beside it, ordering's `slow_voters.rs`, and `c5_a_slow_quorums_commits_keep_a_validator_ready_but_are_no_witness`.
+
+**What is left.** A payment takes three to six of the slow member's syncs, so from 2 s each a gap can pass 10 s, although no round fails. And f liars that complain can still depose a leader beside a member whose syncs take over a second, as in [limits-19](limits-19-feigned-dissent.md).
+
+**Cost.** None in a stable network. If a needed member's disk hangs for good, the others complain after 6.75 s in place of 2.25 s. They could not end the round without it anyway.

@@ -187,25 +187,34 @@ impl Election {
         let with_unknown_certificates = |candidate: &Proposal| {
             (candidate.clone(), pool.bundles.unknown_among(&candidate.block.body().bundles))
         };
-        let best_first: Vec<_> = (self.candidates.values())
-            .filter(|candidate| is_in_place(candidate, chain, view))
-            .take(view.committee.one_honest())
-            .map(with_unknown_certificates)
-            .collect();
+        let carried = self.carried(votes, view);
+        let is_other = |it: &&Proposal| carried.is_none_or(|carried| !std::ptr::eq(*it, carried));
+        let best_first: Vec<_> =
+            (carried.into_iter().chain(self.candidates.values().filter(is_other)))
+                .filter(|candidate| is_in_place(candidate, chain, view))
+                .take(view.committee.one_honest())
+                .map(with_unknown_certificates)
+                .collect();
         if !best_first.is_empty() {
             self.is_checking = true;
             out.run(Task::Candidates { round: view.round, best_first });
         }
     }
 
-    /// The window closes early once everyone has entered, or most have voted for our best
-    /// candidate. A slow validator has a long window, and a bare quorum would be waiting for it.
+    /// The window closes early once everyone has entered, or half have voted for one candidate. A
+    /// slow validator has a long window, and a bare quorum would be waiting for it.
     fn is_closed(&self, votes: &VoteCollector, view: &View, out: &mut Outbox) -> bool {
-        let size = view.committee.size();
-        let best = self.candidates.values().next();
-        self.entered.len() == size
-            || best.is_some_and(|best| 2 * votes.support(&best.block.vote()) > size)
+        self.entered.len() == view.committee.size()
+            || self.carried(votes, view).is_some()
             || view.window_closes_at().is_some_and(|at| out.is_due(at))
+    }
+
+    /// The candidate that half have voted for. One of those is honest and has had its whole window,
+    /// so a better one came too late for it, as a slow validator's own does.
+    fn carried(&self, votes: &VoteCollector, view: &View) -> Option<&Proposal> {
+        let mut backed = votes.backed_in_round(view);
+        let (block, _) = backed.find(|(_, voters)| 2 * voters.len() >= view.committee.size())?;
+        self.candidates.values().find(|candidate| candidate.block.digest() == block.digest)
     }
 
     pub fn on_checked(&mut self, favourite: Option<Verified<Proposal>>) {

@@ -17,6 +17,7 @@ use crate::dating::INSTANT;
 use crate::job::Task;
 use crate::outbox::Outbox;
 use crate::pool::Pool;
+use crate::slow_voters::SlowVoters;
 use crate::timing::{RESEND, SHORTEST_STAY};
 use crate::view::View;
 use crate::votes::{TimeoutCollector, VoteCollector};
@@ -52,6 +53,9 @@ pub(crate) struct LeaderWatch {
     awaiting_commit: VecDeque<(Height, Uptime)>,
     /// When a block last became final.
     final_at: Uptime,
+    /// When a block of this round last had its QC.
+    certified_at: Uptime,
+    slow_voters: SlowVoters,
     /// Of which round each validator last complained, and when.
     complaints: BTreeMap<ValidatorIndex, (Round, Uptime)>,
     /// Since when the leader should have known that someone gave up the round.
@@ -71,10 +75,11 @@ impl LeaderWatch {
     /// The next round has begun. Closing a round must not rid a leader of the complaints against
     /// it, nor of blocks that are not final, nor of the duty to keep block time moving.
     pub fn on_new_round(&mut self, view: &View) {
-        let Self { first_round, draw, awaiting_commit, final_at, complaints, .. } =
+        let Self { first_round, draw, awaiting_commit, final_at, slow_voters, complaints, .. } =
             std::mem::take(self);
+        let fresh = Self::default();
         *self =
-            Self { first_round, draw, awaiting_commit, final_at, complaints, ..Self::default() };
+            Self { first_round, draw, awaiting_commit, final_at, slow_voters, complaints, ..fresh };
         let certified = view.safety.certified();
         self.on_progress(certified.timestamp + view.timing.step(), view);
         if certified.draw != draw {
@@ -87,6 +92,7 @@ impl LeaderWatch {
         (self.first_round, self.draw, self.progressed_at) = (view.round, draw, view.now);
         self.complaints.retain(|_, (round, _)| *round >= view.round);
         self.awaiting_commit.clear();
+        self.slow_voters = SlowVoters::default();
     }
 
     pub fn on_voted(&mut self, block: &Block, view: &View) {
@@ -99,6 +105,11 @@ impl LeaderWatch {
         let fresh_until = timestamp + view.committee.parameters().max_clock_skew() * 2;
         let credited = view.now.min(view.clocks.uptime_at(fresh_until));
         self.progressed_at = self.progressed_at.max(credited);
+    }
+
+    pub fn on_certified(&mut self, timestamp: Timestamp, view: &View) {
+        self.certified_at = view.now;
+        self.on_progress(timestamp, view);
     }
 
     pub fn on_final(&mut self, height: Height, now: Uptime) {
@@ -160,11 +171,14 @@ impl LeaderWatch {
         out: &mut Outbox,
     ) -> bool {
         self.led_since = view.leader.map(|_| self.led_since.unwrap_or(view.now));
-        let timeout = self.timeout(findings, view, out) + wait_for_own_clock(findings, view);
+        let longest =
+            self.awaits_slow_voters(findings, view, out).then(|| view.timing.longest_timeout());
+        let timeout = longest.unwrap_or_else(|| self.timeout(findings, view, out))
+            + wait_for_own_clock(findings, view);
         let is_stalled = out.is_due(if view.is_electing() {
-            self.election_deadline(findings, view)
+            self.election_deadline(longest, findings, view)
         } else {
-            self.progress_deadline(timeout, pool, view)
+            self.progress_deadline(timeout, longest.is_some(), pool, view)
         });
         let is_overdue = is_bundle_overdue(timeout, findings, pool, view, out);
         let has_resigned =
@@ -172,8 +186,8 @@ impl LeaderWatch {
         // A complaint is joined for longer than it counts towards a timeout, so whoever hears
         // it later than the first to time out still joins.
         let recently = view.timing.leader_timeout();
-        let is_rejected =
-            self.complainers(recently * 3 / 2, view).count() >= view.committee.one_honest();
+        let is_rejected = complainers(&self.complaints, recently * 3 / 2, view).count()
+            >= view.committee.one_honest();
         if is_stalled
             || is_overdue
             || self.is_round_held_open(findings, view, out)
@@ -188,17 +202,25 @@ impl LeaderWatch {
         // not added to complaints to make f+1, or after f restarts one complaint would do.
         let given_up = findings.timeouts.count(view.round);
         let is_undecided = |&it: &_| !findings.timeouts.has_given_up(it, view.round);
-        let complaining = self.complainers(recently, view).filter(is_undecided).count();
+        let complaining =
+            complainers(&self.complaints, recently, view).filter(is_undecided).count();
         given_up >= view.committee.one_honest() || given_up + complaining >= view.committee.quorum()
     }
 
-    /// Who has complained within this time. Of a round still to come it counts only once that has.
-    fn complainers(&self, within: Duration, view: &View) -> impl Iterator<Item = ValidatorIndex> {
-        let counts = move |round, at| round <= view.round && view.now.since(at) < within;
-        self.complaints
-            .iter()
-            .filter(move |(_, (round, at))| counts(*round, *at))
-            .map(|(it, _)| *it)
+    /// L13. A leader that is gone, or a member that has given up, calls for a new round in any case.
+    fn awaits_slow_voters(
+        &mut self,
+        findings: Findings<'_>,
+        view: &View,
+        out: &mut Outbox,
+    ) -> bool {
+        let pledged_at = self.oldest_vote_at().or(self.led_since.filter(|_| view.is_electing()));
+        let objectors = complainers(&self.complaints, view.timing.leader_timeout() * 3 / 2, view);
+        let is_gone = |leader| leader != view.me && view.peers.is_gone(leader, view.now);
+        self.slow_voters.are_awaited(pledged_at, objectors, findings.votes, view, out)
+            && !findings.timeouts.has_anyone_given_up()
+            && !findings.has_seen_invalid_block
+            && !view.next_proposer().is_some_and(is_gone)
     }
 
     /// The one timeout rule. A late commit gets the long timeout, because it is the voters' doing:
@@ -227,17 +249,30 @@ impl LeaderWatch {
     }
 
     /// When a block that we voted for should be final, or the next should have come.
-    fn progress_deadline(&self, timeout: Duration, pool: &Pool, view: &View) -> Uptime {
+    fn progress_deadline(
+        &self,
+        timeout: Duration,
+        awaits_slow_voters: bool,
+        pool: &Pool,
+        view: &View,
+    ) -> Uptime {
         let is_unopened = view.tip().block.round < view.round;
         let pause = if is_unopened { Duration::ZERO } else { view.timing.idle_interval() };
         // While blocks go on becoming final, a late one only queues behind them at a slow voter.
-        let voted_at = self.oldest_vote_at().map(|at| self.final_at.clamp(at, at + timeout));
+        let moved_at =
+            if awaits_slow_voters { self.final_at.max(self.certified_at) } else { self.final_at };
+        let voted_at = self.oldest_vote_at().map(|at| moved_at.clamp(at, at + timeout));
         let awaited = [voted_at, pool.stater.unanswered_since()];
         awaited.into_iter().flatten().fold(self.progressed_at + pause, Uptime::min) + timeout
     }
 
     /// When a candidate should have its QC, or with that, should be final.
-    fn election_deadline(&self, findings: Findings<'_>, view: &View) -> Uptime {
+    fn election_deadline(
+        &self,
+        longest: Option<Duration>,
+        findings: Findings<'_>,
+        view: &View,
+    ) -> Uptime {
         if view.leader.is_none() && findings.votes.is_deadlocked(view) {
             return view.now;
         }
@@ -249,7 +284,9 @@ impl LeaderWatch {
         let for_qc = timeout * 3 / 5;
         if self.is_worth_waiting_for(findings, view) {
             let patience = view.timing.long_timeout().max(view.timing.leader_timeout() * 3 / 5);
-            self.led_since.unwrap_or(voted_at) + patience
+            // Liars can split the vote of a patient election.
+            let longest = longest.filter(|_| is_unanimous(findings, view));
+            self.led_since.unwrap_or(voted_at) + longest.unwrap_or(patience)
         } else if view.leader.is_some() {
             voted_at + timeout
         } else {
@@ -261,15 +298,14 @@ impl LeaderWatch {
     /// need nobody else, and otherwise everyone hears of it. But any liar can feign dissent, so a patient
     /// election pays no heed to that. It waits for the slow, and one that complains without a vote is not.
     fn is_worth_waiting_for(&self, findings: Findings<'_>, view: &View) -> bool {
-        let is_unanimous = !findings.timeouts.has_anyone_given_up()
-            && (view.leader.is_some() || findings.votes.is_unanimous(view.round));
         let is_of_round =
             |it| matches!(it, Message::Vote(vote) if vote.statement.block.round == view.round);
         let is_waiting = |it| {
             self.complaints.get(&it).is_none_or(|&(round, _)| round < view.round)
                 || findings.votes.cast_by(it).any(is_of_round)
         };
-        is_unanimous || (view.timing.is_patient() && !lacks_quorum(findings, view, is_waiting))
+        is_unanimous(findings, view)
+            || (view.timing.is_patient() && !lacks_quorum(findings, view, is_waiting))
     }
 
     /// Whether the leader keeps out a validator that can vote again only in a later round (L8).
@@ -302,12 +338,28 @@ impl LeaderWatch {
     }
 }
 
+/// Who has complained within this time. Of a round still to come it counts only once that has.
+fn complainers(
+    complaints: &BTreeMap<ValidatorIndex, (Round, Uptime)>,
+    within: Duration,
+    view: &View,
+) -> impl Iterator<Item = ValidatorIndex> {
+    let counts = move |round, at| round <= view.round && view.now.since(at) < within;
+    complaints.iter().filter(move |(_, (round, at))| counts(*round, *at)).map(|(it, _)| *it)
+}
+
 /// An honest peer may show another signer's block: a round has two leaders in turn if the one before
 /// it is first closed and then timed out (L1).
 fn is_against_leader(proof: &DoubleProposal, view: &View) -> bool {
     [proof.first, proof.second]
         .iter()
         .all(|it| it.statement.0.round == view.round && Some(it.share.signer) == view.leader)
+}
+
+/// Whether nobody is known to stand in the way of this election's winner.
+fn is_unanimous(findings: Findings<'_>, view: &View) -> bool {
+    !findings.timeouts.has_anyone_given_up()
+        && (view.leader.is_some() || findings.votes.is_unanimous(view.round))
 }
 
 /// Whether some have given up the round, and too few of the others that count answer pings to make

@@ -45,6 +45,7 @@ mod proposals;
 mod proposer;
 mod roll_call;
 mod safety;
+mod slow_voters;
 mod succession;
 mod sync_info;
 mod ticket;

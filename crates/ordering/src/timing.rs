@@ -42,7 +42,8 @@ const IDLE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(20);
 const MAX_IDLE_STRETCH: u32 = 2;
 /// The most blocks in the time that one takes to be certified. More would gain very little.
 pub(crate) const BLOCKS_PER_STEP: u32 = 6;
-/// The long timeout is this many times the configured one, and a patient window the usual one.
+/// The long timeout is this many times the configured one, the longest the long one, and a patient
+/// window the usual one.
 const LONG_TIMEOUT_FACTOR: u32 = 3;
 
 #[derive(Debug)]
@@ -179,6 +180,11 @@ impl Timing {
     /// How long a slow voter is waited for. It does not stretch with our own slowness.
     pub fn long_timeout(&self) -> Duration {
         self.config.leader_timeout * LONG_TIMEOUT_FACTOR
+    }
+
+    /// How long slow voters are waited for if nothing else is amiss (L13).
+    pub fn longest_timeout(&self) -> Duration {
+        (self.long_timeout() * LONG_TIMEOUT_FACTOR).max(self.leader_timeout())
     }
 
     /// How long candidates are collected.

@@ -78,6 +78,12 @@ impl View {
         self.election_began_at.is_some() && self.sync_info().committed_rank().round < self.round
     }
 
+    /// Whether the next certificate is one of commit votes. An election first needs a QC of its own.
+    pub fn awaits_commit_votes(&self) -> bool {
+        let certified = self.sync_info().certified_rank();
+        self.leader.is_some() && certified > self.sync_info().committed_rank()
+    }
+
     /// When the slowest honest voter will vote, give or take a message's way, if the round is an election.
     pub fn window_closes_at(&self) -> Option<Uptime> {
         Some(self.election_began_at? + self.timing.election_window())

@@ -57,6 +57,8 @@ pub(crate) struct ReadinessTracker {
     /// When the first commit came while the signer was away.
     first_unsigned_commit_at: Option<Uptime>,
     silent_from: Uptime,
+    /// Until when the last commit's date shows that the others have not gone on (H11).
+    fresh_until: Uptime,
     /// When the clocks will have caught up with the ledger's time, if that has been ahead.
     slow_until: Timestamp,
     /// Until when it is known that the others have not gone on without it (H11).
@@ -81,6 +83,10 @@ impl ReadinessTracker {
         self.silent_from
     }
 
+    pub fn fresh_until(&self) -> Uptime {
+        self.fresh_until
+    }
+
     pub fn witnessed_until(&self) -> Uptime {
         self.witnessed_until
     }
@@ -91,11 +97,14 @@ impl ReadinessTracker {
 
     /// A commit may have waited in a socket, or come by catch-up. So it counts from its block's
     /// date, give or take what two clocks can differ by, and only a fresh one ends a silence.
-    pub fn on_committed(&mut self, now: Now, committed: Tip, skew: Duration) {
-        let fresh_until = committed.timestamp + skew * 2;
+    /// But a slow quorum makes only old commits. So one that `is_newest` by a quorum's word counts
+    /// from now, except as a witness (H11).
+    pub fn on_committed(&mut self, now: Now, committed: Tip, skew: Duration, is_newest: bool) {
         if now.uptime >= self.silent_from {
-            self.resumes_at =
-                if now.ledger <= fresh_until { committed.timestamp } else { now.ledger };
+            let is_fresh = is_newest || now.ledger <= committed.timestamp + skew * 2;
+            self.resumes_at = if is_fresh { committed.timestamp } else { now.ledger };
+        } else if is_newest {
+            self.resumes_at = self.resumes_at.min(committed.timestamp);
         }
         // H11 counts in true time, and the ledger's runs at half speed while it is ahead (T3).
         if now.date < now.ledger {
@@ -103,7 +112,12 @@ impl ReadinessTracker {
         }
         let slowdown = if committed.timestamp < self.slow_until { 2 } else { 1 };
         let age = slowdown * now.ledger.since(committed.timestamp);
-        self.silent_from = now.uptime - age.saturating_sub(skew * 2) + MAX_SILENCE;
+        self.fresh_until = now.uptime - age.saturating_sub(skew * 2) + MAX_SILENCE;
+        self.silent_from = if is_newest {
+            now.uptime + MAX_SILENCE
+        } else {
+            self.fresh_until.max(self.silent_from)
+        };
     }
 
     /// A follower hears no votes. All that shows it to be current is the date of a new commit.
@@ -187,7 +201,12 @@ mod tests {
         commits.map(|(dated, arrived)| {
             let chain =
                 Chain::new(&Restored { executed_timestamp: at(dated), ..Restored::default() });
-            tracker.on_committed(at(arrived).into(), chain.committed(), Duration::from_secs(1));
+            tracker.on_committed(
+                at(arrived).into(),
+                chain.committed(),
+                Duration::from_secs(1),
+                false,
+            );
             tracker.review(Uptime(at(arrived).0), &chain, Height(0));
             tracker.readiness().is_caught_up()
         })
@@ -205,10 +224,26 @@ mod tests {
         // With the short lead, the clocks catch up while the commit waits.
         for lead in [4 * second, 600 * second] {
             let mut tracker = ReadinessTracker::default();
-            tracker.on_committed(Now { date: START - lead, ..START.into() }, tip, second);
+            tracker.on_committed(Now { date: START - lead, ..START.into() }, tip, second, false);
             let later = Now { date: START - lead + 8 * second, ..(START + 4 * second).into() };
-            tracker.on_committed(later, tip, second);
-            assert!(tracker.silent_from() <= later.uptime);
+            tracker.on_committed(later, tip, second, false);
+            assert!(tracker.fresh_until() <= later.uptime);
+        }
+    }
+
+    #[test]
+    fn c5_a_slow_quorums_commits_keep_a_validator_ready_but_are_no_witness() {
+        let (mut tracker, at) = (ReadinessTracker::default(), |s| START + Duration::from_secs(s));
+        tracker.on_rejoined(Height(0));
+        // The first comes before the quorum has answered a ping.
+        for (dated, is_newest) in [(0, false), (2, true), (4, true), (6, true)] {
+            let (now, skew) = (Now::from(at(dated + 8)), Duration::from_secs(1));
+            let chain =
+                Chain::new(&Restored { executed_timestamp: at(dated), ..Restored::default() });
+            tracker.on_committed(now, chain.committed(), skew, is_newest);
+            tracker.review(now.uptime + Duration::from_secs(2), &chain, Height(0));
+            assert_eq!(tracker.readiness().is_caught_up(), is_newest);
+            assert!(tracker.fresh_until() <= now.uptime);
         }
     }
 

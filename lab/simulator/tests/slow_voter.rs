@@ -1,10 +1,9 @@
-//! A quorum needs a member whose syncs are slow (P6, L5).
+//! A quorum needs a member whose syncs are slow (P6, L13, C5).
 
 use std::time::Duration;
 
 use tidewater_scenario::{FaultPlan, Workload};
 use tidewater_simulator::{Scenario, simulate};
-use tidewater_testkit::expect_failure;
 
 const LOAD_S: u64 = 40;
 const SLOW_DISK: &str = "[[fault]]\nkind = 'slow-disk'\nwho = [1]\nat_s = 2\namount = 2000\n";
@@ -29,5 +28,14 @@ fn p6_receipts_go_on_with_one_slow_disk_and_one_crash() {
     let limit = Duration::from_secs(10);
     assert!(gap(&[SLOW_DISK]) < limit && gap(&[CRASH]) < limit, "each alone is borne");
     let gap = gap(&[SLOW_DISK, CRASH]);
-    expect_failure("squall-2", "no receipt", || assert!(gap < limit, "no receipt for {gap:?}"));
+    assert!(gap < limit, "no receipt for {gap:?}");
+}
+
+#[test]
+fn p6_they_do_so_if_the_leader_crashes_or_a_liar_only_answers_pings() {
+    let leader = CRASH.replace("[3]", "'next-leaders:1'");
+    for other in [leader, CRASH.replace("crash", "only-ping")] {
+        let gap = gap(&[SLOW_DISK, &other]);
+        assert!(gap < Duration::from_secs(10), "no receipt for {gap:?} with {other}");
+    }
 }

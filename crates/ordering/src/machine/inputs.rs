@@ -336,7 +336,7 @@ impl Ordering {
             self.out.push(Action::Persist(record));
         }
         if block.round == self.view.round {
-            self.watch.on_progress(timestamp, &self.view);
+            self.watch.on_certified(timestamp, &self.view);
             self.pool.stater.on_progress(block.rank());
         }
         // L7: after a split vote, a candidate's QC may rest on votes that liars showed only to us.

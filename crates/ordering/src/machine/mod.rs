@@ -171,6 +171,13 @@ impl Ordering {
         self.view.certified_height()
     }
 
+    /// Whether the last committed block is the newest that a quorum has lately shown (C5).
+    pub fn is_commit_newest(&self) -> bool {
+        let rank = self.blocks.chain().committed().rank();
+        rank >= self.view.sync_info().committed_rank()
+            && self.view.peers.were_none_beyond(rank, self.view.now)
+    }
+
     /// The usual round trip to a peer, if it has answered recently.
     pub fn round_trip_to(&self, peer: ValidatorIndex) -> Option<Duration> {
         self.view.peers.round_trip(peer, self.view.now)

@@ -1,7 +1,7 @@
 //! Votes of one kind, gathered unchecked until a quorum of them can be checked as one.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 
 use tidewater_protocol::{
     BlockRef, CommitVote, Committee, Height, Rank, Round, Signed, SignerSet, Statement, Tally,
@@ -130,6 +130,13 @@ impl<S: Ballot> Ballots<S> {
         let Some(voters) = counts.next().map(|lowest| lowest.tally.signers()) else { return true };
         let agrees = |count: &Count<S>| count.tally.signers().iter().all(|it| voters.contains(it));
         counts.by_ref().take(MAX_UNPROVEN as usize).all(agrees) && counts.next().is_none()
+    }
+
+    /// Those who have voted for any block above `rank`.
+    pub fn voters_above(&self, rank: Rank) -> SignerSet {
+        let contests = self.contests.range((Bound::Excluded(rank), Bound::Unbounded));
+        let counts = contests.flat_map(|(_, contest)| &contest.counts);
+        counts.flat_map(|count| count.tally.signers().iter()).collect()
     }
 
     /// The counts of a round, lowest first.

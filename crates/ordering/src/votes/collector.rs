@@ -119,6 +119,23 @@ impl VoteCollector {
         self.votes.backed(rank(0)..=rank(u64::MAX), view.committee.one_honest())
     }
 
+    /// Those whose part in the next certificate has come: a commit vote, or a vote in this round.
+    pub fn voters_of_next_step(&self, view: &View) -> SignerSet {
+        if view.awaits_commit_votes() {
+            return self.commit_votes.voters_above(view.sync_info().committed_rank());
+        }
+        self.votes.voters_above(voted_from(view))
+    }
+
+    /// Our own part in it, once that is signed.
+    pub fn own_for_next_step(&self, view: &View) -> Option<Message> {
+        if view.awaits_commit_votes() {
+            return self.commit_votes.cast_by(view.me).last().map(Message::CommitVote);
+        }
+        let is_open = |vote: &Signed<Vote>| vote.statement.block.rank() > voted_from(view);
+        self.votes.cast_by(view.me).find(is_open).map(Message::Vote)
+    }
+
     /// Whether all who have voted in this round have voted for one candidate.
     pub fn is_unanimous(&self, round: Round) -> bool {
         self.votes.is_unanimous(round)
@@ -173,4 +190,9 @@ impl VoteCollector {
         }
         self.commit_votes.forget_up_to(settled);
     }
+}
+
+/// The next QC of this round ranks above this.
+fn voted_from(view: &View) -> Rank {
+    view.sync_info().certified_rank().max(Rank { round: view.round, height: Height(0) })
 }

@@ -23,5 +23,6 @@ mod old_versions;
 mod restarts;
 mod sabotage;
 mod slow_leaders;
+mod slow_voters;
 mod statements;
 mod timeouts;

@@ -107,7 +107,7 @@ fn d5_a_transfer_that_only_another_epoch_allowed_is_not_taken() {
     let mut validator = start(0, running(Mark::default()));
     let block = network.block(network.committee.root(), START, &[]);
     let tip = crate::chain::Tip { height: block.height(), timestamp: START };
-    validator.vitals.on_committed(START.into(), tip, Duration::from_secs(1));
+    validator.vitals.on_committed(START.into(), tip, Duration::from_secs(1), false);
     validator.chain = Chain::new(&Restored { executed_timestamp: START, ..Restored::default() });
     step(&mut validator, Input::Tick);
     let sound = network.order(1, 5);

@@ -30,7 +30,7 @@ impl Validator {
     /// slow clock, those on its own disk look fresh too.
     pub(super) fn take_commits_as_witness(&mut self) {
         if self.ordering.as_ref().is_some_and(|it| it.rejoined_at().is_some()) {
-            self.extend_witness(self.vitals.silent_from());
+            self.extend_witness(self.vitals.fresh_until());
         }
     }
 
