@@ -13,12 +13,11 @@ DATE_TOLERANCE_US = 4_000_000
 
 
 def stops_pass_the_lead_on(judge: Judge) -> Iterator[str]:
-    """After SIGTERM a leader exits with 0 in time. Unless it was elected, no round times out."""
+    """After SIGTERM a leader exits with 0 in time, and no round times out."""
     for event in judge.events["stop"]:
         name = "slowest stop in ms"
         judge.seen[name] = max(judge.seen[name], event["took_us"] // 1000)
-        has_left_a_gap = event["failed_rounds"] and not event["was_elected"]
-        if event["code"] or event["took_us"] > STOP_LIMIT_US or has_left_a_gap:
+        if event["code"] or event["took_us"] > STOP_LIMIT_US or event["failed_rounds"]:
             yield f"the stop went otherwise: {event}"
 
 

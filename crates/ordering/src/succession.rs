@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_protocol::{Committee, Uptime, ValidatorIndex};
+use tidewater_protocol::{Committee, Digest, Uptime, ValidatorIndex};
 
 use crate::timing::SHORTEST_STAY;
 use crate::view::View;
@@ -51,8 +51,11 @@ impl Succession {
         Self { failed_at, deposed, leading_since: now, was_elected: true }
     }
 
-    pub fn on_lead_passed(&mut self, now: Uptime) {
-        (self.leading_since, self.was_elected) = (now, false);
+    /// The heir of an election's winner that had to leave serves the rest of its stay.
+    pub fn on_lead_passed(&mut self, view: &View) {
+        if !self.is_in_long_stay(view) {
+            (self.leading_since, self.was_elected) = (view.now, false);
+        }
     }
 
     /// A round timed out, and `blamed` led it. An election that fails belongs to a recovery that has
@@ -75,6 +78,9 @@ impl Succession {
         view: &View,
     ) -> Option<ValidatorIndex> {
         let (served, tenure) = (view.now.since(self.leading_since), view.timing.config().tenure);
+        if view.leaving_since.is_some() && self.is_in_long_stay(view) {
+            return self.heir_by_lot(contenders(), view);
+        }
         if served < self.least_stay(view) {
             return None;
         }
@@ -88,6 +94,19 @@ impl Succession {
         let may_stay = is_still_fit || well_placed.iter().any(|&(it, _)| it == view.me);
         let mut others = well_placed.iter().map(|&(it, _)| it).filter(|&it| it != view.me);
         others.next().filter(|_| served >= tenure || !may_stay)
+    }
+
+    /// A stop would bring an election, so a lot gives liars no better chance than they have anyway.
+    /// By the claims they would be sure of the lead.
+    fn heir_by_lot(&self, contenders: Vec<Contender>, view: &View) -> Option<ValidatorIndex> {
+        let parent = view.tip().block.digest;
+        let others = contenders.into_iter().map(|(it, _)| it).filter(|&it| it != view.me);
+        others.min_by_key(|&it| (self.has_failed(it, view.now), Digest::of("heir", &(parent, it))))
+    }
+
+    fn is_in_long_stay(&self, view: &View) -> bool {
+        let stay = self.least_stay(view);
+        stay > SHORTEST_STAY && view.now.since(self.leading_since) < stay
     }
 
     fn least_stay(&self, view: &View) -> Duration {

@@ -83,7 +83,7 @@ impl Ordering {
         if round != old_round {
             self.start_round();
             if !has_failed && leader != old_leader {
-                self.succession.on_lead_passed(self.view.now);
+                self.succession.on_lead_passed(&self.view);
             }
         }
         // A round may be both closed and timed out. Then the timeout counts, whichever came first.

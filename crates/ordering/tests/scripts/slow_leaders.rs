@@ -219,8 +219,7 @@ fn l3_a_leader_whose_turn_lapses_claims_again() {
 }
 
 /// Its first leader was deposed, and still answers.
-fn after_an_election() -> Network {
-    let mut network = Network::local(4);
+fn after_an_election(mut network: Network) -> Network {
     let (deposed, failed_rounds) = (network.leader(), network.failed_rounds());
     network.meddle(move |letter| {
         letter.is_lost = letter.from == deposed && matches!(letter.message, Message::Proposal(_));
@@ -232,28 +231,37 @@ fn after_an_election() -> Network {
 
 #[test]
 fn l3_a_planned_stop_soon_after_an_election_costs_no_round() {
-    let mut network = after_an_election();
+    let mut network = after_an_election(Network::local(4));
     network.heal();
     let (winner, failed_rounds) = (network.leader(), network.failed_rounds());
     set_leaving(&mut network, winner, true);
     network.within(LONGEST_LEAVING + ms(100), |it| may_leave(it, winner));
     network.crash(winner);
     network.run(ms(5_000));
-    expect_failure("leaving-1", "a round failed", || {
-        assert_eq!(network.failed_rounds(), failed_rounds, "a round failed");
-    });
+    assert_eq!(network.failed_rounds(), failed_rounds, "a round failed");
 }
 
-/// Otherwise liars would get the lead, and so a try, more often.
+/// Otherwise liars would get the lead, and so a try, more often than by the election that a stop would bring.
 #[test]
-fn l3_a_leader_with_a_long_least_stay_keeps_the_lead_and_may_still_leave() {
-    let mut network = after_an_election();
-    let winner = network.leader();
-    set_leaving(&mut network, winner, true);
-    network.run(LONGEST_LEAVING - ms(1));
-    assert!(!may_leave(&network, winner));
-    network.run(ms(1));
-    assert!(may_leave(&network, winner) && network.leader() == winner);
+fn l3_a_leaving_winner_draws_its_heir_by_lot_and_that_serves_the_rest_of_its_stay() {
+    let has_liar_led = |&wait_ms: &u64| {
+        let mut network = after_an_election(Network::local(7));
+        let (winner, liar) = (network.leader(), network.followers()[0]);
+        network.meddle(move |letter| {
+            if let Message::Pong(pong) = &mut letter.message {
+                pong.quorum_round_trip_us = Some(if letter.from == liar { 1 } else { 100_000 });
+            }
+        });
+        network.run(ms(2_000 + wait_ms));
+        set_leaving(&mut network, winner, true);
+        network.within(LONGEST_LEAVING - ms(1), |it| may_leave(it, winner));
+        let heir = network.leader();
+        network.run(ms(20_000));
+        assert!(heir != winner && network.leader() == heir);
+        heir == liar
+    };
+    let count = (0..30).map(|it| it * 100).filter(has_liar_led).count();
+    assert!(count <= 12, "one liar of seven got the lead {count} times of 30");
 }
 
 #[test]
