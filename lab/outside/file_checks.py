@@ -11,7 +11,7 @@ from formats import address
 from judge import Judge, reference_of
 from record import now
 
-ROWS = 10
+ROWS, TRIES = 10, 10
 # Longer than the outage in which an old quorum is alone, and then catches up.
 PATIENCE_S = 120
 
@@ -25,8 +25,9 @@ async def pay_one_file(clients: Clients, name: str, rival: int) -> None:
     while now() < end:
         if clients.random.random() < 0.2:
             shutil.rmtree(outbox, ignore_errors=True)
+        sent = now()
         code, _, errors = await clients.network.command(command, kill_after_s=life_s)
-        clients.record("file", name=name, code=code, errors=errors)
+        clients.record("file", name=name, rival=rival, sent=sent, code=code, errors=errors)
         if code == 0:
             return
         life_s = 60
@@ -53,6 +54,11 @@ def rows_are_paid_once(judge: Judge) -> Iterator[str]:
         judge.seen["runs of pay-file killed"] += event["code"] < 0
         if event["code"] not in (-9, 0, 6):
             yield f"pay-file ended so: {event}"
+    failed = (it for it in judge.events["file"] if it["code"])
+    owed = (it for it in failed if not any(map(judge.is_in_outage, [it["sent"], it["time"]])))
+    for (name, _), tries in Counter((it["name"], it["rival"]) for it in owed).items():
+        if tries > TRIES:
+            yield f"{tries} tries to pay {name} failed outside an outage"
     for name in {it["name"] for it in judge.events["file"]}:
         judge.seen["rows of files"] += ROWS
         if (times := [paid[f"{name}-{it}"] for it in range(ROWS)]) != [1] * ROWS:
@@ -72,5 +78,13 @@ def leave_a_row_unpaid(judge: Judge) -> None:
     judge.log[position_of_a_row(judge)][3] = 1
 
 
+def fail_again_and_again(judge: Judge) -> None:
+    judge.events["file"] += [judge.events["file"][0] | {"code": 6}] * (TRIES + 1)
+
+
 CHECKS = [rows_are_paid_once]
-TAMPERINGS = [(pay_a_row_twice, rows_are_paid_once), (leave_a_row_unpaid, rows_are_paid_once)]
+TAMPERINGS = [
+    (pay_a_row_twice, rows_are_paid_once),
+    (leave_a_row_unpaid, rows_are_paid_once),
+    (fail_again_and_again, rows_are_paid_once),
+]

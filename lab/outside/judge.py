@@ -13,6 +13,9 @@ from formats import address, key_of, outcome_code, u32, unhex
 from replay import Replay
 from state import codes
 
+# An order lives for 30 s by default. The rest is for the connector's idea of the ledger's time.
+CONNECTORS_LEAST_LIFE_US = 29 * 10**6
+LOST_RACE = "duplicate_reference", "stale_book"
 RECOVERY_LIMIT_US = 10_000_000
 # What F12 of crates/client/README.md allows the Rust SDK. The others name no limit.
 SDK_LIMIT_US = 20_000_000
@@ -234,7 +237,9 @@ class Judge:
                 yield f"position {position} took effect after its deadline"
             # The second is for the start of a process, and for the ledger's clock.
             ends = [end for sent, end in tries.get(transfer.reference, []) if sent <= time + 10**6]
-            is_connectors = code and asked.get(reference_of(transfer), 2**63) < time
+            earliest = asked.get(reference_of(transfer), 2**63) + CONNECTORS_LEAST_LIFE_US
+            has_lost = code and formats.REJECTIONS[code % 32 - 1] in LOST_RACE
+            is_connectors = has_lost and paid[transfer.reference] and transfer.deadline >= earliest
             if ends and transfer.deadline > max(ends) + 10**6 and not is_connectors:
                 yield f"position {position} could take effect after the end of --valid-for"
         told = defaultdict(list)

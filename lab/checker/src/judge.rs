@@ -130,7 +130,9 @@ impl<'a> Judge<'a> {
 
     /// Verifies only one part of the signatures that the record does not vouch for. This is for
     /// when `parts` judges, each with a shard of the record, read equal logs.
-    pub fn sharing_signatures(self, part: u64, parts: u64) -> Self {
+    /// Each also remembers only a part of the references that no transfer has claimed.
+    pub fn sharing_signatures(mut self, part: u64, parts: u64) -> Self {
+        self.used_keys.share = (part, parts);
         Self { signature_share: (part, parts), ..self }
     }
 
@@ -138,13 +140,6 @@ impl<'a> Judge<'a> {
     /// which is the validators' own. Only a simulation's stand-ins need that one.
     pub fn with_real_signatures(self) -> Self {
         Self { has_real_signatures: true, ..self }
-    }
-
-    /// For a load that never claims the reference of a transfer without claims. Those are then not
-    /// remembered, which spares 50 bytes each.
-    pub fn with_keys_apart(mut self) -> Self {
-        self.used_keys.has_only_claims = true;
-        self
     }
 
     /// Judges the next entries.

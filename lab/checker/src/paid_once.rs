@@ -2,14 +2,26 @@
 
 use hashbrown::HashSet;
 use tidewater_protocol::{Outcome, Reference, WalletId};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Entry;
 
-#[derive(Default)]
 pub(crate) struct UsedKeys {
-    keys: HashSet<(WalletId, Reference)>,
-    /// Whether it leaves out the references of transfers without claims.
-    pub has_only_claims: bool,
+    claimed: HashSet<(WalletId, Reference)>,
+    /// The hashes of the references of transfers without claims. A long run has billions.
+    plain: HashSet<u64>,
+    /// Of those it keeps only this one of so many parts.
+    pub share: (u64, u64),
+}
+
+impl Default for UsedKeys {
+    fn default() -> Self {
+        Self { claimed: HashSet::new(), plain: HashSet::new(), share: (0, 1) }
+    }
+}
+
+fn hash_of((wallet, key): (WalletId, Reference)) -> u64 {
+    xxh3_64_with_seed(&key.0, xxh3_64(&wallet.0))
 }
 
 impl UsedKeys {
@@ -18,16 +30,19 @@ impl UsedKeys {
         let &Entry { ref transfer, position, outcome, .. } = entry;
         let is_entered = |wallet| !transfer.book_entries(wallet, position, outcome).is_empty();
         let claimed = Vec::from_iter(transfer.claims().map(|(wallet, claim)| (wallet, claim.key)));
-        if claimed.is_empty() && !self.has_only_claims {
+        if claimed.is_empty() {
             let mut payers = Vec::from_iter(transfer.legs().map(|leg| leg.from));
             payers.retain(|&wallet| is_entered(wallet));
             if matches!(outcome, Outcome::Rejected { reason, .. } if reason.is_kept() && keeps_rejections)
             {
                 payers.extend(transfer.keeping_accounts().into_iter().map(|(wallet, _)| wallet));
             }
-            self.keys.extend(payers.into_iter().map(|wallet| (wallet, transfer.reference())));
+            let (part, parts) = self.share;
+            let hashes = payers.into_iter().map(|wallet| hash_of((wallet, transfer.reference())));
+            self.plain.extend(hashes.filter(|it| it % parts == part));
         }
         let entered = claimed.into_iter().filter(|&(wallet, _)| is_entered(wallet));
-        entered.fold(None, |twice, key| (!self.keys.insert(key)).then_some(key).or(twice))
+        let mut is_used = |key| !self.claimed.insert(key) || self.plain.contains(&hash_of(key));
+        entered.fold(None, |twice, key| is_used(key).then_some(key).or(twice))
     }
 }

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -66,6 +67,22 @@ def test_a_horizon_hides_nothing_that_the_folder_has_had(localnet):
         assert [payer.paid("OLD"), payer.paid("OLDER")] == [1, 1]
 
     for_both(localnet, case)
+
+
+def test_a_horizon_does_not_hide_a_rivals_receipt_that_the_folder_has_given(localnet):
+    def case(payer):
+        order = localnet.client().order(payer.wallet, payer.to, "USD", 500)
+        localnet.client().submit(replace(order, reference=reference("R")).signed_by(payer.wallet))
+        assert payer.pay("R", horizon_s=3600) == "applied"
+        paid_us = localnet.client().now_us()
+        while localnet.client().balance(payer.to, "USD").timestamp_us < paid_us + 2 * 10**6:
+            time.sleep(0.5)
+        for it in payer.folder.glob("books/*"):
+            if it.suffix not in (".since", ".told"):
+                shutil.rmtree(it) if it.is_dir() else it.unlink()
+        assert (payer.pay("R", horizon_s=0), payer.paid("R")) == ("applied", 1)
+
+    for_each_sdk(localnet, case)
 
 
 def test_a_short_copy_is_read_again_as_far_back_and_a_cancellation_reads_all(localnet):

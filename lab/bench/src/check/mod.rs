@@ -222,7 +222,7 @@ fn judge<'a>(
 ) -> Result<Judge<'a>> {
     let bytes = fs::read(layout.folder.join(NodeConfig::default().opening_balances))?;
     let opening = OpeningBalances::load(bytes.into(), genesis)?;
-    let judge = Judge::new(committee, &opening, record).with_real_signatures().with_keys_apart();
+    let judge = Judge::new(committee, &opening, record).with_real_signatures();
     let judge = judge.with_earlier_accounts(Aged::of(layout).for_checker());
     Ok(judge.sharing_signatures(shard.index as u64, shard.count as u64))
 }
