@@ -50,3 +50,6 @@ def test_a_seizure_of_version_7_is_not_made_again(tmp_path):
         assert first.applied
         assert [through(it, "COURT").id for it in ("one", "two")] == [first.id] * 2
         assert through("one", "ANOTHER").applied
+        later = client.submit(seizure("LATER").signed_by(issuer))
+        found = Outbox(client, tmp_path / "one").cancel(issuer, reference("LATER"))
+        assert found.paid and found.transfer.id == later.id

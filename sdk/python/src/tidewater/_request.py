@@ -14,7 +14,6 @@ from dataclasses import replace
 from ._answers import Answer, Kind, Use, final_answer, is_cancellation
 from ._book_entries import Entry, rank
 from ._deadline_claims import not_claiming
-from ._history import History
 from ._used import Undecided, carried_by, look_up
 from ._wallet_keys import WalletKeys
 from .actions import HELD, Release, Seize, Settle
@@ -58,7 +57,7 @@ class Request:
         self.wanted: list[tuple[WalletKeys, Entry]] = []
         """The entries that a search has found, whose records `conclude` needs."""
         self.late_id: bytes | None = None
-        """That of its late end of a hold (O4), or of an earlier seizure. No book has it yet."""
+        """That of its late end of a hold (O4). No book has it yet."""
         now_us, longest_us = client.now_us(), int(client.epochs.newest.max_deadline_ahead_s * 1e6)
         self._lifetime_us = client._lifetimes.lifetime_us(order.deadline_us, now_us, longest_us)
         # No wait moves a deadline that the caller has chosen.
@@ -117,9 +116,6 @@ class Request:
     def conclude(self, records: Mapping[int, Record]) -> bool:
         """Says whether an order is to be signed. `records` has the `wanted` ones, by position."""
         uses = self._uses(records) or self._hold_with_this_key()
-        if not uses and (seizure := self._unentered_seizure()):
-            self.late_id = seizure if self._keep(self.payers, seizure) else None
-            return False
         self._failing_since = math.inf
         if answer := self._answer(uses):
             # Only "applied" cannot have changed since the copy was read.
@@ -157,6 +153,10 @@ class Request:
         for wallet, record in entered:
             carried = None if self.carries_over else carried_by(record)
             uses.append(named(wallet, carried or record.transfer.id, bool(carried)))
+        if isinstance(self.order.action, Seize) or is_cancellation(self.order):
+            for payer in self.payers:
+                for it in payer.old_seizures.under(self.order.reference, self._began):
+                    uses += [Use(payer.wallet, it.transfer.id, it)] * (it.transfer.id not in known)
         return uses
 
     def _hold_with_this_key(self) -> list[Use]:
@@ -167,23 +167,6 @@ class Request:
             raise Undecided(f"no validator shows the hold {action.hold.hex()}")
         is_its_own = hold.transfer.order.reference == self.order.reference
         return [Use(HELD, hold.transfer.id, hold)] if is_its_own else []
-
-    def _unentered_seizure(self) -> bytes | None:
-        """Protocol version 7 entered none without claims. Its issuer's statement has it (O11)."""
-        action, client = self.order.action, self._client
-        if not isinstance(action, Seize) or self._last or client.genesis.committee.enters_seizures:
-            return None
-        issuer = self.payers[0].wallet
-
-        def keep(record: Record) -> bytes | None:
-            order = record.transfer.order
-            is_own = isinstance(order.action, Seize) and order.action.leg.payee == issuer
-            return (
-                record.transfer.id if is_own and order.reference == self.order.reference else None
-            )
-
-        history = History(client._accounts, client.balance(issuer, action.leg.currency), keep)
-        return next(iter(history.since(0)), None)
 
     def _tell(self, answer: Answer, uses: list[Use]) -> None:
         """The folder first gets what a loss could undo (O3), or a later copy could lack (O7)."""

@@ -14,6 +14,7 @@ from ._fences import Fences
 from ._forks import in_each_process
 from ._horizon import Horizon
 from ._old_orders import OldOrders
+from ._old_seizures import OldSeizures
 from ._told import Told
 from ._used import Undecided
 from .client import Client
@@ -31,6 +32,7 @@ class WalletKeys:
         copy = folder / f"books/{name}.python-2"
         self.book = Book(client._accounts, wallet, copy, Horizon(folder, name, horizon))
         self.told = Told(folder / f"books/{name}.told")
+        self.old_seizures = OldSeizures(client, wallet)
         self._fences = Fences(folder, name) if client.genesis._suits_first_release else None
         self._old = OldOrders(folder, client.genesis.network, wallet)
         self._old_are_read = folder / f"books/{name}.carried"

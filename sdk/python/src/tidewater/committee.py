@@ -49,6 +49,12 @@ class Committee:
             )
             for it in configuration["currencies"]
         }
+        self.unentered_seizures = [
+            it
+            for it in self.currencies
+            if configuration["parameters"].get(f"issuer_seizes_{it}") and not self.enters_seizures
+        ]
+        """The currencies of which a seizure may be in no book."""
         # A block's signature comes with each of its receipts, and costs milliseconds.
         self._check = lru_cache(_REMEMBERED_SIGNATURES)(self._check_afresh)
 

@@ -18,14 +18,19 @@ import java.util.function.Function;
  * validators answer throws {@link UnavailableException}.
  */
 public final class Book {
+  private static final Duration MAX_AGE = Duration.ofSeconds(10);
+
   final Address wallet;
   final BookCopy copy;
   final ToldAnswers told;
   final OldOrders oldOrders;
+  final OldSeizures oldSeizures;
   final CarryOver carryOver;
   /** Only on a network that programs of the first release can use. */
   final Optional<Fences> fences;
   private final Client client;
+  /** When {@link #catchUp} was last called. */
+  private volatile long caughtUpNanos = System.nanoTime();
 
   /**
    * The transfer that has used up a key. That is final.
@@ -65,12 +70,15 @@ public final class Book {
     this.fences = Optional.of(new Fences(folder, name)).filter(it -> client.genesis().isReadByFirstReleases());
     this.told = new ToldAnswers(Path.of(stem + ".told"));
     this.oldOrders = new OldOrders(client, folder, wallet);
+    this.oldSeizures = new OldSeizures(client, wallet);
     this.carryOver = new CarryOver(client, this, Path.of(stem + ".carried"));
   }
 
   /** From now on, searches see every transfer for which anybody held a receipt when this was called. */
   public void catchUp() throws InterruptedException {
-    copy.catchUp(System.nanoTime());
+    long now = System.nanoTime();
+    caughtUpNanos = now;
+    copy.catchUp(now);
   }
 
   /**
@@ -86,7 +94,7 @@ public final class Book {
    * wallet's, so ask {@link Outbox#lookUp} whether a reference was paid. An unpaid one is synced to the folder.
    */
   public Optional<Found> search(Reference key) throws IOException, InterruptedException {
-    Sighting sighting = sight(key).withFolder();
+    Sighting sighting = sightAll(key);
     Found found =
         () -> {
           Use use = holderOf(sighting);
@@ -149,6 +157,13 @@ public final class Book {
   public Bytes earlierDebitsFingerprint() throws InterruptedException {
     copy.search(List.of());
     return copy.earlierFingerprint();
+  }
+
+  /** Every use of the key, from sources that are as recent as the copy. */
+  Sighting sightAll(Reference key) throws IOException, InterruptedException {
+    long now = System.nanoTime();
+    long ageNanos = Math.min(now - caughtUpNanos, MAX_AGE.toNanos());
+    return sight(key).withOldSeizures(now - ageNanos).withFolder();
   }
 
   Sighting sight(Reference key) throws InterruptedException {

@@ -69,7 +69,7 @@ final class CarryOver {
     }
   }
 
-  /** The late end of a hold enters no book (O4), nor did some seizures (O11). So the folder and a note keep it. */
+  /** The late end of a hold enters no book (O4). So the folder and a note keep it. */
   void keepUnentered(Reference key, TransferId id) throws IOException, InterruptedException {
     book.told.add(Map.of(key, id.bytes()));
     if (!noteAll(List.of(key)) && retryNanos == null) {

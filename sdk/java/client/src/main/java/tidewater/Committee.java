@@ -47,6 +47,7 @@ final class Committee {
   private final List<Bytes> keys = new ArrayList<>();
   private final Map<Address, String> urls = new LinkedHashMap<>();
   private final Map<String, Currency> currencies = new LinkedHashMap<>();
+  private final List<Currency> unenteredSeizures = new ArrayList<>();
   private final Duration maxDeadlineAhead;
   private final List<Slot> verified = Stream.generate(Slot::new).limit(REMEMBERED_RESULTS).toList();
 
@@ -78,6 +79,9 @@ final class Committee {
     for (JsonNode node : configuration.path("currencies")) {
       Currency currency = Configuration.currency(node);
       currencies.put(currency.code(), currency);
+      if (!entersSeizures && configuration.path("parameters").path("issuer_seizes_" + currency.code()).asLong() == 1) {
+        unenteredSeizures.add(currency);
+      }
     }
     maxDeadlineAhead =
         Duration.ofMillis(Json.number(configuration.at("/parameters/max_deadline_ahead_ms")));
@@ -127,6 +131,11 @@ final class Committee {
 
   Map<String, Currency> currencies() {
     return currencies;
+  }
+
+  /** The currencies of which a seizure by this wallet may be in no book. */
+  List<String> unenteredSeizuresBy(Address wallet) {
+    return unenteredSeizures.stream().filter(it -> it.issuer().equals(wallet)).map(Currency::code).toList();
   }
 
   Duration maxDeadlineAhead() {

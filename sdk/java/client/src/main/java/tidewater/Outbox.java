@@ -153,7 +153,7 @@ public final class Outbox {
       throws IOException, InterruptedException {
     var used = new ArrayList<Sighting>();
     for (Address wallet : wallets) {
-      Optional.of(book(wallet).sight(reference).withFolder()).filter(Sighting::isUsed).ifPresent(used::add);
+      Optional.of(book(wallet).sightAll(reference)).filter(Sighting::isUsed).ifPresent(used::add);
     }
     var question = new Answer.Question(reference, List.copyOf(wallets), group, Optional.empty());
     return Optional.<LookUp>of(() -> Sighting.answer(question, used)).filter(it -> !used.isEmpty());

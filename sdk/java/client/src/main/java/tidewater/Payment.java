@@ -14,7 +14,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tidewater.Answer.Candidate;
@@ -214,10 +213,6 @@ final class Payment {
         return;
       }
       List<Claim> claims = patiently(this::search);
-      if (hits.isEmpty() && last == null && order.action() instanceof Action.Seize seizure && !client.genesis().committee().entersSeizures) {
-        patiently(() -> carryEarlier(seizure));
-        claims = patiently(this::search);
-      }
       if (hits.isEmpty() && (last == null || isWorthAnotherSignature())) {
         send(claims);
       } else if (hits.isEmpty() && (last.is(Outcome.NO_HOLD) || last.is(Outcome.HOLD_EXPIRED))) {
@@ -230,18 +225,6 @@ final class Payment {
       failure = new NoReceiptException.Unknown(order.signedBy().id());
       throw interrupted;
     }
-  }
-
-  /** Protocol version 7 entered no seizure without claims. Its issuer's statement has it, as a credit (O11). */
-  private boolean carryEarlier(Action.Seize seizure) throws IOException, InterruptedException {
-    Address issuer = seizure.leg().to();
-    Predicate<Order> isEarlier =
-        it -> it.reference().equals(order.reference()) && it.action() instanceof Action.Seize other && other.leg().to().equals(issuer);
-    var found = client.search(issuer, seizure.leg().amount().currency(), Instant.EPOCH, it -> isEarlier.test(it.transfer().order()));
-    if (!found.isEmpty()) {
-      keys.keySet().iterator().next().carryOver.keepUnentered(order.reference(), found.get(0).transfer().id());
-    }
-    return !found.isEmpty();
   }
 
   /** A hold owns its reference. Every desk would give that one, and get the first desk's receipt. */
@@ -267,6 +250,9 @@ final class Payment {
         List<BookEntry> beyond = key.equals(order.reference()) ? older.getOrDefault(book, List.of()) : List.of();
         var entries = Stream.concat(beyond.stream(), search.used().getOrDefault(key, List.of()).stream());
         var sighting = new Sighting(client, book, key, entries.distinct().toList(), inHand);
+        if (key.equals(order.reference()) && (order.action() instanceof Action.Seize || Answer.isCancellation(order))) {
+          sighting.withOldSeizures(calledNanos);
+        }
         if ((isCarrying ? sighting : sighting.withFolder()).isUsed()) {
           found.add(sighting);
         }

@@ -23,12 +23,15 @@ final class Sighting {
   /** Ranks for what the folder has, and for an old outbox's debits. Other entries rank by position. */
   private static final long FILED = Long.MIN_VALUE, TOLD = FILED + 1, BY_OLD_OUTBOX = TOLD + 1;
 
+  private static final long UNENTERED = Long.MAX_VALUE;
+
   final Reference key;
   private final Client client;
   private final Book book;
   private final List<Entered> entries = new ArrayList<>();
   private Optional<OldOrders.Filed> filed = Optional.empty();
   private Optional<Bytes> told = Optional.empty();
+  private List<LogRecord> seizures = List.of();
 
   private record Entered(BookEntry entry, BookRecords.Wanted record) {}
 
@@ -55,8 +58,14 @@ final class Sighting {
     return this;
   }
 
+  /** Adds the seizures that no book has, as of that moment (O11). */
+  Sighting withOldSeizures(long momentNanos) throws InterruptedException {
+    seizures = book.oldSeizures.under(key, momentNanos);
+    return this;
+  }
+
   boolean isUsed() {
-    return !entries.isEmpty() || filed.isPresent() || told.isPresent();
+    return !entries.isEmpty() || !seizures.isEmpty() || filed.isPresent() || told.isPresent();
   }
 
   /** The final answer for a key of which each of these is a use. The folder has it first, if it must. */
@@ -109,6 +118,11 @@ final class Sighting {
       Use use = named(isCarried ? Bytes.fromHex(carried.group(1)) : record.transfer().id().bytes(), known);
       long rank = it.entry.position() + (OldClaims.hasOne(record.transfer()) ? BY_OLD_OUTBOX : 0);
       all.add(new Ranked(rank, new Candidate(book.wallet, use, isCarried)));
+    }
+    for (LogRecord it : seizures) {
+      if (!known.containsKey(it.transfer().id().bytes())) {
+        all.add(new Ranked(UNENTERED, new Candidate(book.wallet, new Use(it), false)));
+      }
     }
     if (filed.isPresent()) {
       var logged = Optional.ofNullable(known.get(filed.get().transfer().id().bytes()));

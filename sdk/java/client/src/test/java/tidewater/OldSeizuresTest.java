@@ -33,6 +33,10 @@ class OldSeizuresTest {
       }
       var outbox = new Outbox(client, folder.resolve("one"));
       assertTrue(outbox.submit(client.seize(issuer, bob, amount), it -> it.signedBy(issuer.signer())).isApplied());
+      Reference key = Reference.of("LATER");
+      Receipt later = client.submit(client.seize(issuer, bob, amount).withReference(key).signedBy(issuer.signer()));
+      assertEquals(later.id(), outbox.find(issuer.address(), key).orElseThrow().id());
+      assertEquals(later.id(), outbox.cancel(issuer, key).id());
     }
   }
 
