@@ -31,8 +31,24 @@ For a restore of the whole machine, only the ledger can help:
 |---|---|
 | A note at the start of `--unwatch`, which the feed meets on its way | Our first idea. But a connector is down before it starts with that option, and without the key it cannot file the rest. So the gap begins before its note, and a webhook has the credit before the feed stops. |
 | Notes under numbered keys, which a start looks up in the books | The feed would wait for the first reading of a long book, and stop with the books. |
-| Look ahead in the statements of the wallets that sign the notes | Chosen. It needs no right that the feed lacks. A feed that reads the log leaves no watched wallet out, and is too busy to read twice, so it does not look. |
+| Look ahead in the statements of the wallets that sign the notes | Built first. A feed that reads the log is too busy to read twice, so it did not look, and so missed what it had left out before it got that right. |
+| Look ahead in those wallets' books | Chosen. An entry has 24 bytes and needs no receipt, and only the unpaid ones are fetched. So every feed can afford it. |
 
 A found note could be obeyed in silence. But the bank may have asked for those movements since, or begun afresh, so the feed asks again.
 
-A gap that was never acknowledged has no note: [abacus-7](bugs/abacus-7-a-whole-restore-forgets-an-unanswered-gap.md) is open.
+## A gap that was never acknowledged
+
+That had no note ([abacus-7](bugs/abacus-7-a-whole-restore-forgets-an-unanswered-gap.md)). Again only the last option was built.
+
+| option | why not |
+|---|---|
+| Note the start of `--unwatch` as a call, so that a restored feed stops for a lost call | The cure for that is a `from`, which also files what the bank has acknowledged. |
+| File the gap, and give 409 to the readers beyond it | Its cure is the same `from`. |
+| Go by the readers' `after` | The feed catches up before they call. |
+| A note for each batch | Each note makes another batch. |
+| A note at each end, and an absence lasts until the present at the return | Chosen. |
+
+We had thought that the feed must keep a wallet out until its second note, in every copy. It need not: the survey comes before the feed files, and an omission up to the present keeps the rule above.
+A backup from the middle of an absence looks just like a connector that was down before the return. So both must ask, if the wallet has moved meanwhile.
+
+Asking again is not harmless, though. A new database lacks what was filed in the gap, so a second acknowledgement hid that ([cashbox-1](bugs/cashbox-1-an-answered-gap-was-asked-about-again.md)). The sidecar now notes which absences are answered.

@@ -11,3 +11,11 @@
 **Test.** `ConnectorFaultsTest.anotherFirmsPriceIsTakenOnlyIfTheMessageOrTheSettingsBindIt`
 
 **Cost.** One line of settings for each direction of each pair, which the bank must keep near the market.
+
+## A listed firm's calls had no limit
+
+One firm could hold as many calls open at the bank's webhook as the connector has connections. Each firm now has 512 at a copy, which is what one copy sends. A further call waits 5 s for room, and then gets 503. `one_firms_calls_are_bounded_at_the_banks_webhook` shows it.
+
+## Still open: one key of a policy can cancel
+
+The ledger takes a note from any one key of a policy. That is a released rule, and carrying an answer over and a group's claims rest on it, since a connector signs those with one key. No fix has been tried. `one_key_of_a_policy_cannot_cancel_a_reference` is marked for it.

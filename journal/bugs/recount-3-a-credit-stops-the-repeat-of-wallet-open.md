@@ -6,4 +6,8 @@
 
 **Cause.** It does not look its funding's reference up first, as `send` does.
 
-**Open.** It has no marked test yet.
+**Fix.** It now does. If an earlier run has funded the wallet in the usual currency, it goes on with that. A rejected funding does not count, since the next reference would then pay in a currency that nobody has named.
+
+**Test.** `the_repeat_of_an_opening_needs_no_currency_after_its_funder_has_got_another`.
+
+**Cost.** A look-up, only where the command failed before.

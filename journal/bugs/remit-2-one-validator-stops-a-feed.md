@@ -9,7 +9,10 @@
 **Fix.** With a member's pass that holds, the feed reads the log and nothing else. Without one it first asks all validators at once. The one that has its token decides if it says yes. Otherwise f+1 refusals are a no. A call that watches asks the same.
 A copy notes the answer beside its database. One that was allowed the log waits for its own validator from then on, since an outage would otherwise cost it notices. One that was refused does not wait.
 
-**Still open.** At its very first start, a copy with a token waits for that token's validator, and says 503. Nothing else tells a sponsor's token from a member's. The first version did not wait, and so lost a member's notices with status 200, which is worse. `a_feed_begins_while_its_sponsor_is_down` is marked for it.
+**The first start.** A copy with a token then waits for that token's validator, and says 503, since nothing told a sponsor's token from a member's. The first version did not wait, and so lost a member's notices with status 200, which is worse.
+`tidewater credential --wallet` now begins its token with `wallets-`, and a copy with such a token does not wait. `a_feed_begins_while_its_sponsor_is_down` has lost its mark.
+
+**Still open.** A sponsor's token from an earlier release. With its validator down, that copy sees exactly what a member's does, and `a_feed_with_only_a_members_token_misses_no_hold_if_it_begins_in_an_outage` demands the opposite answer of that. So no rule can serve both. `a_feed_begins_while_its_sponsor_is_down_with_a_token_of_an_earlier_release` is marked for it.
 
 **Test.** `a_feed_starts_again_while_its_sponsor_is_down`, `a_feed_with_only_a_members_token_misses_no_hold_if_it_begins_in_an_outage`, and `one_validator_with_open_reads_gives_no_right_to_watch`.
 

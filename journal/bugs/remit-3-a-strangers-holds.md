@@ -8,7 +8,7 @@
 
 **Fix.** A read ends after 4 MiB. It adds up the rows' lengths first, which needs none of their text.
 
-**Left.** The memo is still stored once for each leg, so such holds still take disk space, and filing them takes memory.
+**Left.** The memo is still stored once for each leg, so such holds still take disk space, and filing them takes memory. To store it once would change the rows, which a copy of the last release reads from the same database during an upgrade. That copy would give legs without their memo, so we have left it.
 
 **Test.** `a_page_of_long_entries_is_cut_by_its_bytes_and_pruning_gets_through_them`.
 

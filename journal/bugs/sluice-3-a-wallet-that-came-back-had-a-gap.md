@@ -22,13 +22,10 @@ The note was only in the database. If that was lost before the wallet came back,
 
 ## A gap that an earlier release has left
 
-Those noted nothing. So a feed that may not read the log compares each own wallet's statements with what was filed before the upgrade, once, and stops for what is missing. A wallet that still has `--unwatch` is compared when it is back.
-To compare only counts would be quicker, but a row of the feed is no transfer of one account: there are notices, and exchanges in two currencies.
+Those noted nothing, not even whether they had read the log. So after an upgrade from a2ceeff6, the feed compares each watched wallet with the ledger, once, and stops for what is missing. Until then it files and posts, but answers readers with 503. A wallet that still has `--unwatch` is compared when it is back.
 
-The feed goes on meanwhile, since a long history takes minutes. A feed that has got a member's pass since its gap is not compared, since that would make every member read the whole log again.
+The first fix read statements, left out a feed that may read the log, and answered 200 meanwhile. We had thought that counts could not be compared, since a row of the feed is no transfer of one account. But the distinct positions of an account's debits and credits are its transfers, and the ledger signs their number. So counts come first, and only a wallet whose count differs has its statements read. That makes it cheap enough for every feed.
 
-**Test.** `a_gap_that_an_earlier_release_has_left_stops_the_feed`.
+**Tests.** `a_gap_that_an_earlier_release_has_left_stops_the_feed`, and `a_gap_of_an_earlier_release_stops_a_feed_that_may_now_read_the_log`, which has lost its mark.
 
-**Cost.** One reading of those statements, which begins anew if the connector is stopped before its end.
-
-**Still open.** `a_gap_of_an_earlier_release_stops_a_feed_that_may_now_read_the_log` shows the feed with a pass, and is marked as expected to fail. No fix has been tried.
+**Cost.** One pass over the stored movements for each currency, and up to two dated balances for each account that has moved. Readers wait for that. Progress is kept after each 1,024 wallets. Not timed.

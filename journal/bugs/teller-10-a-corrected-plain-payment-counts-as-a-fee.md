@@ -22,3 +22,5 @@ A payment to a corrected *payee* cannot be told from a fee to a third wallet, no
 The two scenarios about a fee now send it to a third wallet, as admitted-3 did.
 
 **Cost.** A fee that goes to the payee itself turns a "rejected" into "not known", for good. A plain payment of a part of a rejected payment's legs is no longer called paid.
+
+**Still open.** After a plain payment to a corrected payee, `cancel` exits with 0. The table shows why: no rule can tell that from a fee. `cancel_does_not_succeed_after_a_plain_payment_to_a_corrected_payee` is marked for it.

@@ -49,6 +49,7 @@ pub use outbox::{
     Derived, EarlierOrder, Final, Meaning, Outbox, OutboxAnswer, OutboxError, Question, Scope,
     Stored, Used,
 };
+pub use reads::log_access::SPONSORED_TOKEN_PREFIX;
 pub use reads::statement::{AccountStatement, StatementLine, harmless_cell};
 pub use reads::{
     Bookmark, Checkpoint, Findings, Follower, NotInLog, Resolution, StatementEvidence, Stretch,

@@ -20,7 +20,7 @@ type Account = (WalletId, Currency);
 pub(crate) struct Balances {
     /// They count every movement before this position, and no other.
     next_position: u64,
-    /// That block's time, in RFC 3339.
+    /// That block's date, in RFC 3339.
     time: String,
     balances: Vec<Balance>,
 }
@@ -55,18 +55,22 @@ impl Payer {
         let mut accounts = accounts_in(&findings);
         // The feed does not watch a group wallet that is none of the others.
         accounts.retain(|it, _| self.wallets.contains_key(&it.0));
-        Ok(self.describe(&findings, accounts))
+        self.describe(&findings, accounts).await
     }
 
-    fn describe(&self, findings: &Findings, accounts: BTreeMap<Account, (u64, u64)>) -> Balances {
+    async fn describe(
+        &self,
+        findings: &Findings,
+        accounts: BTreeMap<Account, (u64, u64)>,
+    ) -> Result<Balances, ReadError> {
+        let time = rfc_3339(self.client.date_of(findings).await?);
         let committee = self.client.network().committee();
         let balance = |((wallet, currency), (amount, count))| {
             let rules = committee.currency(currency).expect("the signers' epoch is known");
             Balance { wallet, currency, amount: rules.format_amount(amount), count }
         };
-        let (next_position, time) =
-            (findings.status.log_length.0, rfc_3339(findings.status.timestamp));
-        Balances { next_position, time, balances: accounts.into_iter().map(balance).collect() }
+        let balances = accounts.into_iter().map(balance).collect();
+        Ok(Balances { next_position: findings.status.log_length.0, time, balances })
     }
 }
 
@@ -124,9 +128,10 @@ impl LowBalances {
                 let low = self.low_among(accounts_in(&findings));
                 let names = Some(Vec::from_iter(low.keys().copied()));
                 if names != told {
+                    let balances = payer.describe(&findings, low).await?;
                     // A call that fails may have been taken all the same.
                     told = None;
-                    self.webhook.tell(&payer.describe(&findings, low)).await?;
+                    self.webhook.tell(&balances).await?;
                     told = names;
                 }
                 Ok::<_, crate::outgoing::Failure>(())

@@ -2,7 +2,7 @@
 //! movements, however often it passes them, until a call asks for them.
 //!
 //! They are kept in the database and in the sidecar. One only ever gets shorter, so the two merge in any order.
-//! The ledger has a [note](crate::booked_notes) of each, for a feed that has lost both.
+//! The ledger has a [note](crate::omission_notes) of each, for a feed that has lost both.
 
 use std::collections::BTreeMap;
 
@@ -10,8 +10,9 @@ use sqlx::{AnyConnection, query};
 use tidewater_protocol::{Position, WalletId};
 
 use crate::database::InTime;
+use crate::omission_notes::Kind;
 use crate::omissions::Omission;
-use crate::watched::take_numbers;
+use crate::watched::{go_back, take_numbers};
 use crate::{FeedError, Payer, Store, Watchlist};
 
 pub(crate) const SELECT: &str =
@@ -39,7 +40,9 @@ impl Watchlist {
     /// Ends the halt for unproven wallets. What the surveys have found missing is then never filed.
     pub(crate) async fn acknowledge_unproven(&self, payer: &Payer) -> Result<(), FeedError> {
         let (wallets, missing) = (self.store.unproven().await?, self.store.missing().await?);
-        self.note_booked(&missing, payer).await?;
+        let booked = self.cursor().await?.1.booked.clone();
+        let new = missing.iter().copied().filter(|it| !booked.contains(it)).collect();
+        self.make_notes(Kind::Booked, new, payer).await?;
         let wallets = Vec::from_iter(wallets.into_iter().map(|it| it.0));
         let mut change = self.store.begin().await?;
         add(&mut change, &missing).await?;
@@ -49,12 +52,19 @@ impl Watchlist {
         Ok(self.cursor().await.map(drop)?)
     }
 
-    /// A call has asked for all these wallets' movements from this position on.
+    /// A call has asked for all these wallets' movements from this position on. This is the call's last step,
+    /// so that one which fails leaves every acknowledgement as it was.
     pub(crate) async fn unbook(&self, wallets: &[WalletId], from: Position) -> sqlx::Result<()> {
         let mut booked = self.cursor().await?.1.booked.clone();
         booked.retain(|it| from.max(it.since) < it.until && wallets.contains(&it.wallet));
         booked.iter_mut().for_each(|it| it.until = from.max(it.since));
-        self.store.add_booked(&booked).await
+        let Some(first) = booked.iter().map(|it| it.until).min() else { return Ok(()) };
+        let mut change = self.store.begin().await?;
+        add(&mut change, &booked).await?;
+        // The feed may have passed them again since the call took it back.
+        go_back(&mut change, first.0.cast_signed()).await?;
+        change.commit().in_time().await?;
+        self.cursor().await.map(drop)
     }
 }
 

@@ -45,6 +45,9 @@ pub enum FeedError {
         --key or a member's --pass, or go on without its movements by `--unwatch {0}`"
     )]
     Unreadable(WalletId),
+    /// The ledger has no note that it leaves a wallet out.
+    #[error("the feed goes on without a wallet of --unwatch only once it has noted that: {0}")]
+    Unnoted(CallError),
     /// It must choose anew how it reads.
     #[error(
         "the member's pass has expired, or its member has left, so the feed may hear of no holds"

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use crate::database::InTime;
 use crate::movement::{NUMBERS_PER_POSITION, Step};
 use crate::payer::{Extras, MAX_SOUGHT};
 use crate::store::movements_in;
-use crate::{FeedError, Instruction, Payer, Status, Store};
+use crate::{FeedError, Instruction, Payer, RETRY_DELAY, Status, Store};
 
 /// The pause between two rounds. Most holds end within it, and are never looked up.
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -30,6 +31,8 @@ struct OpenHolds {
     after: i64,
     /// How often the feed had gone back by then.
     returns: i64,
+    /// Whether one has expired by this machine's clock, and not yet by the newest block.
+    awaits_block: bool,
 }
 
 pub(crate) async fn release(payer: &Arc<Payer>, store: &Store) -> Infallible {
@@ -43,7 +46,7 @@ pub(crate) async fn release(payer: &Arc<Payer>, store: &Store) -> Infallible {
         {
             tracing::warn!(%error, "cannot release expired holds just now");
         }
-        tokio::time::sleep(INTERVAL).await;
+        tokio::time::sleep(if take(&mut open.awaits_block) { RETRY_DELAY } else { INTERVAL }).await;
     }
 }
 
@@ -76,10 +79,16 @@ impl OpenHolds {
     }
 
     async fn release(&mut self, payer: &Arc<Payer>) -> Result<(), FeedError> {
-        // Validators whose clocks are ahead must not make it end a hold early.
+        // No clock that is ahead may end a hold early, neither the validators' nor this machine's.
         let own = Timestamp::from(std::time::SystemTime::now());
         let is_dated = payer.client.network().committee().configuration().rules().dated_holds;
         let now = if is_dated { own } else { payer.client.now().await };
+        if self.holds.values().all(|it| it.1 >= now) {
+            return Ok(());
+        }
+        let signed = payer.client.holds_expired_until().await?;
+        self.awaits_block = self.holds.values().any(|it| (signed..now).contains(&it.1));
+        let now = now.min(signed);
         let due = self.holds.iter().filter(|it| it.1.1 < now).map(|it| *it.0);
         for ids in Vec::from_iter(due).chunks(MAX_SOUGHT) {
             let mut started = Vec::new();

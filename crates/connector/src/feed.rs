@@ -66,7 +66,8 @@ impl Feed<'_> {
         self.compare_with_the_log().await?;
         self.store.date_secret(&self.payer.client).await?;
         let (mut readings, mut watched) = (self.readings_from(end), None);
-        let (mut last_survey, mut has_looked_ahead) = (None::<(Instant, i64)>, false);
+        // The second says whether it read statements when it last heeded the notes.
+        let (mut last_survey, mut heeded) = (None::<(Instant, i64)>, None);
         loop {
             let mut ready = Vec::new();
             _ = tokio::time::timeout(QUIET, readings.recv_many(&mut ready, PAGES_AHEAD)).await;
@@ -78,11 +79,12 @@ impl Feed<'_> {
                 last_survey = Some((Instant::now(), last_watched));
             }
             self.store.check_halt().await?;
-            // Only a feed that reads statements leaves a watched wallet out.
-            if !has_looked_ahead && reading.watched.is_some() {
-                self.watchlist.look_ahead(&reading, self.payer).await?;
-                self.store.check_halt().await?;
-                has_looked_ahead = true;
+            if !reading.marks.is_empty() {
+                let way = Some(reading.watched.is_some());
+                if self.watchlist.heed_notes(&reading, heeded != way, self.payer).await? {
+                    self.store.check_halt().await?;
+                }
+                heeded = way;
             }
             if let Some((position, call)) =
                 self.watchlist.lost_call(&reading.records, self.payer).await?
@@ -110,7 +112,7 @@ impl Feed<'_> {
                 cursor.next_position == end || (may_trail && end < cursor.next_position);
             if !is_in_step || watched.is_some_and(|it| it != cursor.last_watched) {
                 // The database may have been restored.
-                has_looked_ahead &= end <= cursor.next_position;
+                heeded = heeded.filter(|_| end <= cursor.next_position);
                 (end, watched) = (cursor.next_position, None);
                 readings = self.readings_from(end);
             }
@@ -195,7 +197,7 @@ impl Feed<'_> {
             let entries = self.entries_of(reading, cursor.next_position, &watched);
             let left_out = self.watchlist.left_out_of(reading, cursor.next_position, &watched);
             drop(watched);
-            self.watchlist.note_left_out(left_out, end.position, &self.payer.client).await?;
+            self.watchlist.note_left_out(left_out, end.position, self.payer).await?;
             let has_movements = !entries.is_empty();
             if self.store.file(cursor, end, entries).await? {
                 if has_movements {

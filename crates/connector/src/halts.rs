@@ -39,6 +39,11 @@ impl Watchlist {
         position: Position,
         payer: &Payer,
     ) -> Result<(), FeedError> {
+        // A repeat waits for the first call. It must not answer a halt that has come after that.
+        let Ok(_turn) = self.acknowledging.try_lock() else {
+            drop(self.acknowledging.lock().await);
+            return self.store.check_halt().await;
+        };
         match self.store.check_halt().await {
             Err(FeedError::Halted(Halt::LostCall(it))) if it == position => {
                 self.store.acknowledge_lost_calls(position, &payer.client).await

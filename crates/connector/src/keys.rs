@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use tidewater_client::{SignError, Signer, SignerQueue};
 use tidewater_protocol::{Transfer, WalletId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -26,6 +27,8 @@ pub(crate) struct Keys {
 #[derive(Default)]
 pub(crate) struct Places {
     held: Vec<OwnedSemaphorePermit>,
+    /// The outside signer among them, and when it could have done this order's job.
+    outside: Option<(SignerQueue, Instant)>,
     began: Option<Instant>,
     /// Why it has got none. It is still looked up, but not signed.
     refusal: Option<String>,
@@ -38,15 +41,22 @@ impl Places {
         let mut places = Self { began: Some(began), ..Self::default() };
         for (keys, do_all_sign) in signing {
             if keys.quickest().is_outside() || (do_all_sign && keys.is_outside()) {
-                match keys.queue.place(began).await {
-                    Ok(place) => places.held.push(place),
-                    Err(why) => places.refusal = Some(format!("the signer has failed: {why}")),
-                }
+                places.wait_at(keys.queue.clone()).await;
                 break;
             }
             places.held.extend(keys.unsigned.clone().acquire_owned().await);
         }
         places
+    }
+
+    async fn wait_at(&mut self, queue: SignerQueue) {
+        match queue.place(self.call_began()).await {
+            Ok(place) => {
+                self.held.push(place);
+                self.outside = Some((queue.clone(), Instant::now() + queue.pace()));
+            }
+            Err(why) => self.refusal = Some(format!("the signer has failed: {why}")),
+        }
     }
 
     /// From when the order's wait for a silent signer counts, unless that has ended.
@@ -58,9 +68,21 @@ impl Places {
         self.began.unwrap_or_else(Instant::now)
     }
 
-    /// Lets the next order be dated.
+    /// Lets the next order be dated while this one waits for other firms, but no faster than an outside
+    /// signer signs. Otherwise a whole batch would come back to that at once.
     pub fn release(&mut self) {
-        self.held.clear();
+        let held = std::mem::take(&mut self.held);
+        if let Some(&(_, due)) = self.outside.as_ref().filter(|it| it.1 > Instant::now()) {
+            tokio::spawn(tokio::time::sleep_until(due.into()).map(|()| drop(held)));
+        }
+    }
+
+    /// Waits for a place at the outside signer again, so that no order is dated while others pile up there.
+    pub async fn take_again(&mut self) -> Result<(), Failure> {
+        if let Some((queue, _)) = self.outside.take() {
+            self.wait_at(queue).await;
+        }
+        self.began().map(drop)
     }
 }
 

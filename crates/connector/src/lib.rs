@@ -4,10 +4,10 @@
 //! every record, and files each movement of a watched wallet exactly once in its database. So it may be
 //! killed at any moment, and several copies may share a PostgreSQL database.
 
+mod absences;
 mod api;
 mod balances;
 mod booked;
-mod booked_notes;
 mod bookmarks;
 mod calls;
 mod carry_over;
@@ -32,6 +32,7 @@ mod memory;
 mod movement;
 mod old_gaps;
 mod old_keys;
+mod omission_notes;
 mod omissions;
 mod other_books;
 mod outgoing;
@@ -118,8 +119,13 @@ pub struct Connector {
 }
 
 impl Connector {
-    /// Serves until it cannot go on. It outlasts failures of the database and of the webhook.
-    pub async fn run(self, port: TcpListener) -> Stopped {
+    /// Serves until it cannot go on, or until `stop` has come and the open calls have ended. It outlasts
+    /// failures of the database and of the webhook.
+    pub async fn run(
+        self,
+        port: TcpListener,
+        stop: impl Future<Output = ()>,
+    ) -> Result<(), Stopped> {
         let (store, filed) = (&self.store, &Notify::new());
         let condition = &Arc::new(condition::Condition::default());
         let state = api::FeedState {
@@ -131,7 +137,8 @@ impl Connector {
         };
         let feed =
             feed::Feed { payer: &self.payer, store, watchlist: &self.watchlist, condition, filed };
-        let routes = api::routes(state, self.payer.clone(), &self.token);
+        let gate = api::Gate::default();
+        let routes = gate.before(api::routes(state, self.payer.clone(), &self.token));
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
         let server = PlainServer {
             max_connections: MAX_CONNECTIONS.min(files / 2),
@@ -158,7 +165,8 @@ impl Connector {
             aside.spawn(async move { store.prune(age, webhook, &client).await });
         }
         tokio::select! {
-            error = feed.follow() => Stopped::Forbidden(error),
+            error = feed.follow() => Err(Stopped::Forbidden(error)),
+            () = stop.then(|()| gate.close()) => Ok(()),
             never = server.serve(port, routes) => match never {},
             (never, ..) = select_all(chores.into_iter().flatten()) => match never {},
         }

@@ -1,41 +1,113 @@
-//! Compares each own wallet's statements with what an earlier release has filed, once, while the feed goes on.
+//! Compares each watched wallet's statements with what an earlier release has filed, once.
 //!
-//! That release noted no stretch which it had passed without a wallet of `--unwatch`. Only a feed that may not
-//! read the log has left any out.
+//! That release noted no stretch which it had passed without a wallet of `--unwatch`, nor whether it had read
+//! the log. The feed files on meanwhile, but answers no reader. Statements are slow to read, so counts come first.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
 
-use sqlx::{query_as, query_scalar};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use sqlx::{query, query_as, query_scalar};
 use tidewater_client::{LogRecord, ReadError, Stretch};
-use tidewater_protocol::{Position, WalletId};
+use tidewater_protocol::{AccountSummary, Currency, Position, WalletId};
 
+use crate::calls::is_call_id;
 use crate::database::InTime;
 use crate::movement::NUMBERS_PER_POSITION;
 use crate::omissions::{Omission, date_before};
 use crate::recheck::wanted;
-use crate::{FeedError, Payer, Store, Watchlist};
+use crate::surveys::count_before;
+use crate::{CallError, FeedError, Payer, Store, Watchlist};
+
+/// After so many wallets, the progress is kept. One survey takes them all.
+const WALLETS_AT_ONCE: usize = 1024;
+/// The most accounts that are counted at once. It leaves connections to the database for the feed.
+const COUNTS_AT_ONCE: usize = 4;
+/// The most rows that one statement counts, so that it ends well within its timeout.
+const ROWS_AT_ONCE: i64 = 20_000;
 
 impl Watchlist {
+    pub(crate) async fn may_have_old_gaps(&self) -> sqlx::Result<bool> {
+        Ok(!self.has_compared_its_own.load(SeqCst)
+            && !self.store.filed_by_earlier_release().await?.is_empty())
+    }
+
     pub(crate) async fn find_old_gaps(&self, payer: &Payer) -> Result<(), FeedError> {
         let Range { start, end } = self.store.filed_by_earlier_release().await?;
-        if start >= end || self.sidecar.log_access().await? != Some(false) {
+        if start >= end {
             return Ok(());
         }
         let compared = self.store.compared().await?;
         let (cursor, known) = self.cursor().await?;
-        let is_due =
-            |it: &WalletId| !self.unwatched.contains(it) && !compared.contains(&it.to_string());
-        let beginnings = payer.wallets.keys().copied().filter(is_due);
-        let beginnings =
-            beginnings.filter_map(|it| Some((it, known.since(&it).filter(|&it| it < end)?)));
-        let (wallets, beginnings): (Vec<_>, Vec<_>) = beginnings.unzip();
+        // A feed that has gone back files the rest again.
+        let end = end.min(cursor.next_position);
+        let is_due = |it: &WalletId| !is_call_id(it) && !compared.contains(&it.to_string());
+        let due = known.wallets().filter(is_due);
+        let due = due.filter_map(|it| Some((it, known.since(&it)?.max(start))));
+        let mut due = Vec::from_iter(due.filter(|it| it.1 < end));
         drop(known);
-        let Some(first) = beginnings.into_iter().min().filter(|_| end <= cursor.next_position)
-        else {
+        let count = due.len();
+        due.retain(|it| !self.unwatched.contains(&it.0));
+        match self.check_readable(due.iter().map(|it| &it.0), &payer.client).await {
+            // The feed stops for those, and says why.
+            Err(CallError::Forbidden(..)) => due.retain(|it| payer.client.has_pass_for(it.0)),
+            checked => checked?,
+        }
+        for some in due.chunks(WALLETS_AT_ONCE) {
+            self.has_compared_its_own.store(false, SeqCst);
+            let doubted = self.with_other_counts(some, end, payer).await?;
+            let missing = self.gaps_of(doubted, end, payer).await?;
+            if self.undone_from(&payer.client).await?.is_some() {
+                return Err(ReadError::Undone.into());
+            }
+            // A feed that has gone back meanwhile may have lacked them only for a moment.
+            if self.store.cursor().await?.returns != cursor.returns {
+                return Ok(());
+            }
+            self.store.note_compared(&Vec::from_iter(some.iter().map(|it| it.0)), &missing).await?;
+        }
+        if due.len() < count {
+            self.has_compared_its_own.store(true, SeqCst);
             return Ok(());
+        }
+        let update = query("UPDATE feed SET upgraded_at = 0 WHERE returns = $1");
+        Ok(self.store.write(update.bind(cursor.returns)).await?)
+    }
+
+    /// Those with an account that has had more transfers than were filed, from their positions up to `end`.
+    async fn with_other_counts(
+        &self,
+        wallets: &[(WalletId, Position)],
+        end: Position,
+        payer: &Payer,
+    ) -> Result<HashMap<WalletId, Position>, FeedError> {
+        let (client, ids) = (&payer.client, Vec::from_iter(wallets.iter().map(|it| it.0)));
+        let (findings, mut accounts) = (client.survey(&ids).read().await?, Vec::new());
+        for (summary, &(wallet, start)) in findings.summaries().zip(wallets) {
+            let moved = summary.accounts.iter().filter(|it| it.latest >= Some(start));
+            accounts.extend(moved.map(|&it| (wallet, start, it)));
+        }
+        let compare = |(wallet, start, account): (WalletId, Position, AccountSummary)| async move {
+            let filed = self.store.count_filed(wallet, account.currency, start..end).await?;
+            let count = |position| count_before(client, wallet, account.currency, position);
+            let all = if account.latest < Some(end) { account.count } else { count(end).await? };
+            let agrees = all == filed || all == filed + count(start).await?;
+            Ok::<_, FeedError>((!agrees).then_some((wallet, start)))
         };
-        let (mut reached, mut gaps) = (start.max(first), HashMap::new());
+        let doubted = stream::iter(accounts).map(compare).buffer_unordered(COUNTS_AT_ONCE);
+        Ok(doubted.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// What these wallets' statements have, from their positions up to `end`, and the feed lacks.
+    async fn gaps_of(
+        &self,
+        beginnings: HashMap<WalletId, Position>,
+        end: Position,
+        payer: &Payer,
+    ) -> Result<Vec<Omission>, FeedError> {
+        let Some(mut reached) = beginnings.values().copied().min() else { return Ok(Vec::new()) };
+        let (wallets, mut gaps) = (Vec::from_iter(beginnings.keys().copied()), HashMap::new());
         let mut follower = payer.client.follow_wallets(&wallets, reached);
         while reached < end {
             let Stretch { end: mark, records, .. } = follower.try_next().await?;
@@ -53,14 +125,7 @@ impl Watchlist {
                 self.missing_among(&[Omission { wallet, since, until, dated }], payer).await?,
             );
         }
-        if !missing.is_empty() && self.undone_from(&payer.client).await?.is_some() {
-            return Err(ReadError::Undone.into());
-        }
-        // A feed that has gone back meanwhile may have lacked them only for a moment.
-        if self.store.cursor().await?.returns == cursor.returns {
-            self.store.note_compared(&wallets, &missing).await?;
-        }
-        Ok(())
+        Ok(missing)
     }
 
     /// The movements in these records that the database should have, and lacks. They ascend.
@@ -87,6 +152,37 @@ impl Store {
             select.fetch_one(&self.readers).in_time().await?;
         let start = earliest.max((pruned + NUMBERS_PER_POSITION - 1) / NUMBERS_PER_POSITION);
         Ok(Position(start.cast_unsigned())..Position(end.cast_unsigned()))
+    }
+
+    /// At how many of these positions it has a movement of the account. A notice of a hold is none.
+    async fn count_filed(
+        &self,
+        wallet: WalletId,
+        currency: Currency,
+        positions: Range<Position>,
+    ) -> sqlx::Result<u64> {
+        let [mut after, last] =
+            [positions.start, positions.end].map(|it| it.0.cast_signed() * NUMBERS_PER_POSITION);
+        let mut count = 0;
+        while after < last {
+            let select = query_scalar::<_, i64>(
+                "SELECT number FROM movements WHERE wallet = $1 AND number > $2 ORDER BY number LIMIT 1 OFFSET $3",
+            );
+            let select = select.bind(wallet.to_string()).bind(after).bind(ROWS_AT_ONCE);
+            let far = select.fetch_optional(&self.readers).in_time().await?.unwrap_or(last);
+            let until = last.min(((far - 1) / NUMBERS_PER_POSITION + 1) * NUMBERS_PER_POSITION);
+            // In a text, those quotes would be escaped.
+            let select = query_scalar::<_, i64>(
+                r#"SELECT count(DISTINCT (number - 1) / $5) FROM movements
+                WHERE wallet = $1 AND number > $2 AND number <= $3 AND json LIKE $4
+                AND (json LIKE '%"side":"debit"%' OR json LIKE '%"side":"credit"%')"#,
+            );
+            let select = select.bind(wallet.to_string()).bind(after).bind(until);
+            let select = select.bind(format!(r#"%"currency":"{currency}"%"#));
+            count += select.bind(NUMBERS_PER_POSITION).fetch_one(&self.readers).in_time().await?;
+            after = until;
+        }
+        Ok(count.cast_unsigned())
     }
 
     async fn compared(&self) -> sqlx::Result<HashSet<String>> {

@@ -412,7 +412,8 @@ impl Payer {
         mut unsigned: Places,
     ) -> Result<Payment, Failure> {
         let mut epoch = self.prepare(wallet).await?;
-        let searched = self.searched_for(&instruction, began).await?;
+        let searched = self.searched_for(&instruction, began).await;
+        let searched = searched.map_err(|it| self.with_absent_signer(it))?;
         let spellings = self.places_of_spellings(wallet, &garbled, began).await?;
         let mut order = self.order_with_life(instruction, life).await?;
         let parties = self.parties((wallet, &order.action, &order.memo), sealed);
@@ -514,6 +515,16 @@ impl Payer {
         Ok(searched)
     }
 
+    /// A book that cannot be read for want of a pass may have the key, so all wallets wait for its signer.
+    fn with_absent_signer(&self, failure: Failure) -> Failure {
+        match self.others.wallets().find(|&it| !self.client.has_pass_for(it)) {
+            Some(wallet) => Failure::Signer(format!(
+                "the signer of {wallet} has signed no pass, and that wallet's book may have the key: {failure}"
+            )),
+            None => failure,
+        }
+    }
+
     /// Pays the order if it is valid.
     async fn attempt(
         &self,
@@ -597,6 +608,7 @@ impl Payer {
                 let began = places.began()?;
                 if let Some(circle) = circle {
                     transfer = Box::pin(circle.gather(transfer, &mut places)).await?;
+                    Box::pin(places.take_again()).await?;
                 }
                 for keys in signing {
                     transfer = keys.cosign(transfer, began).await?;
@@ -626,6 +638,7 @@ impl Payer {
         memo: String,
     ) -> Payment {
         let (text, action, memo) = (Vec::new(), Action::Note, memo.into());
+        let places = self.places(wallet, &action, Instant::now()).await;
         let order = self.order(Instruction { wallet, reference, text, action, memo }).await;
         let sending = Sending {
             scope: &Scope::default(),
@@ -633,9 +646,8 @@ impl Payer {
             circle: None,
             spellings: Arc::default(),
         };
-        let noting = async {
-            self.tell(wallet, &order, self.pay(&order, &sending, Places::default()).await?).await
-        };
+        let noting =
+            async { self.tell(wallet, &order, self.pay(&order, &sending, places).await?).await };
         noting.await.unwrap_or_else(Payment::from)
     }
 
@@ -728,6 +740,19 @@ impl Payer {
             )
         };
         stream::iter(all).map(&outcome).buffered(MAX_SOUGHT).try_collect().await
+    }
+
+    /// What has used up each of these keys of a wallet. Unlike a review it names no order, so it finds no
+    /// conflict, which would keep a key used up after an accepted loss.
+    pub async fn look_up(
+        &self,
+        wallet: WalletId,
+        keys: impl Iterator<Item = Reference>,
+    ) -> Result<Vec<Option<Final>>, Failure> {
+        self.prepare(wallet).await?;
+        let (books, now) = (&self.books(wallet), Instant::now());
+        let find = |key| self.outbox.find_since(books, key, now);
+        Ok(stream::iter(keys).map(find).buffered(MAX_SOUGHT).try_collect().await?)
     }
 }
 

@@ -80,9 +80,6 @@ pub struct Payment {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>, required = false)]
     pub plain_transfers: Vec<TransferId>,
-    /// As [`Final::other_effects`].
-    #[serde(skip)]
-    pub other_effects: Option<Vec<TransferId>>,
 }
 
 /// Only what has used up a key is final.
@@ -99,7 +96,6 @@ impl Payment {
             has_paid: false,
             first: None,
             plain_transfers: Vec::new(),
-            other_effects: Some(Vec::new()),
         }
     }
 
@@ -185,8 +181,7 @@ impl Payment {
     }
 
     fn with_others_of(self, answer: &Final) -> Self {
-        let other_effects = answer.other_effects().map(Into::into);
-        Self { plain_transfers: answer.plain_transfers().into(), other_effects, ..self }
+        Self { plain_transfers: answer.plain_transfers().into(), ..self }
     }
 
     fn meant_by(answer: &Final) -> Self {
@@ -233,7 +228,6 @@ impl Payment {
             has_paid: status == Status::Applied,
             first: None,
             plain_transfers: Vec::new(),
-            other_effects: Some(Vec::new()),
         }
     }
 }

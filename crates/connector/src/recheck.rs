@@ -22,11 +22,11 @@ impl Watchlist {
     /// It keeps looking, since a restore may bring such a database back.
     pub(crate) async fn recheck(&self, payer: &Payer) -> Infallible {
         loop {
-            if let Err(error) = self.recheck_all(payer).await {
-                tracing::warn!(%error, "cannot compare the older movements with the log just now");
-            }
             if let Err(error) = self.find_old_gaps(payer).await {
                 tracing::warn!(%error, "cannot compare the older movements with the statements just now");
+            }
+            if let Err(error) = self.recheck_all(payer).await {
+                tracing::warn!(%error, "cannot compare the older movements with the log just now");
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }

@@ -7,7 +7,7 @@ use std::path::Path;
 use sqlx::sqlite::{SqliteConnectOptions, SqlitePoolOptions};
 use sqlx::{SqlitePool, query, query_as, query_scalar, raw_sql};
 use tidewater_client::Bookmark;
-use tidewater_protocol::{Position, WalletId};
+use tidewater_protocol::{Position, Timestamp, WalletId};
 
 use crate::database::InTime;
 use crate::omissions::{self, Omission};
@@ -114,6 +114,29 @@ impl Sidecar {
 
     pub async fn left_out(&self) -> sqlx::Result<Vec<Omission>> {
         self.omissions("SELECT * FROM left_out").await
+    }
+
+    /// The time up to which each wallet's absences are settled.
+    pub async fn settled(&self) -> sqlx::Result<HashMap<WalletId, Timestamp>> {
+        let mut all = self.omissions("SELECT wallet, 0, 0, dated FROM settled").await?;
+        all.sort_unstable_by_key(|it| it.dated);
+        Ok(all.into_iter().map(|it| (it.wallet, it.dated)).collect())
+    }
+
+    /// Forgets what the wallet was left out of up to this time.
+    pub async fn settle(&self, wallet: WalletId, dated: Timestamp) -> sqlx::Result<()> {
+        for file in &self.files {
+            let mut change = file.begin().await?;
+            for statement in [
+                "REPLACE INTO settled VALUES ($1, $2)",
+                "DELETE FROM left_out WHERE wallet = $1 AND dated <= $2",
+            ] {
+                let statement = query(statement).bind(wallet.to_string());
+                statement.bind(dated.0.cast_signed()).execute(&mut *change).await?;
+            }
+            change.commit().await?;
+        }
+        Ok(())
     }
 
     pub async fn booked(&self) -> sqlx::Result<Vec<Omission>> {

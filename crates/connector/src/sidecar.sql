@@ -19,7 +19,7 @@ CREATE TABLE IF NOT EXISTS learned (wallet TEXT PRIMARY KEY, position BIGINT NOT
 -- Whether the validators have let this copy read the log without a member's pass, when it last asked.
 CREATE TABLE IF NOT EXISTS log_access (only_row BIGINT PRIMARY KEY, is_allowed BOOLEAN NOT NULL) WITHOUT ROWID;
 
--- As in the database, but also those that have been surveyed.
+-- As in the database, but until they are settled.
 CREATE TABLE IF NOT EXISTS left_out (
     wallet TEXT NOT NULL,
     since BIGINT NOT NULL,
@@ -36,3 +36,6 @@ CREATE TABLE IF NOT EXISTS booked (
     dated BIGINT NOT NULL,
     PRIMARY KEY (wallet, since, dated)
 ) WITHOUT ROWID;
+
+-- The bank has answered for this wallet's absences up to this time, or they lacked nothing.
+CREATE TABLE IF NOT EXISTS settled (wallet TEXT PRIMARY KEY, dated BIGINT NOT NULL) WITHOUT ROWID;

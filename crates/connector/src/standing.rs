@@ -38,7 +38,13 @@ impl Watchlist {
     ) -> Result<(), CallError> {
         self.standing.lock().await.wallets = wallets;
         self.is_taking_up.store(true, SeqCst);
-        match tokio::time::timeout(START_TIMEOUT, self.watch_standing(payer)).await {
+        let taking_up = async {
+            self.watch_standing(payer).await?;
+            // A short history is compared before the first call can see a 503.
+            _ = self.find_old_gaps(payer).await;
+            Ok(())
+        };
+        match tokio::time::timeout(START_TIMEOUT, taking_up).await {
             Ok(Err(error @ CallError::NoKeyForLine(_))) => Err(error),
             _ => Ok(()),
         }
@@ -48,7 +54,7 @@ impl Watchlist {
         let standing = self.standing.lock().await;
         if self.is_taking_up.load(SeqCst) {
             self.watch_new(&standing, payer).await?;
-            self.put_back_left_out().await?;
+            self.take_back_the_absent(payer).await?;
             self.survey(payer).await?;
             self.is_taking_up.store(false, SeqCst);
         }

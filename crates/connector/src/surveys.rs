@@ -23,7 +23,8 @@ const DELETE_MISSING: &str =
 impl Watchlist {
     pub(crate) async fn survey(&self, payer: &Payer) -> Result<(), CallError> {
         self.survey_new(payer).await?;
-        self.survey_returned(payer).await
+        self.survey_returned(payer).await?;
+        Ok(self.settle_absences().await?)
     }
 
     /// The wallets that this reading lacks, each with its first position from `start` on. Only a reading of
@@ -43,27 +44,37 @@ impl Watchlist {
         &self,
         mut wallets: Vec<(WalletId, Position)>,
         until: Position,
-        client: &Client,
+        payer: &Payer,
     ) -> Result<(), FeedError> {
+        let client = &payer.client;
         wallets.retain(|it| it.1 < until);
         let Some(start) = wallets.iter().map(|it| it.1).min() else { return Ok(()) };
         let (before, dated) =
             tokio::try_join!(date_before(start, client), date_before(until, client))?;
+        let furthest = self.store.cursor().await?.furthest();
+        self.begin_absences(&wallets, (furthest, dated), payer).await?;
         // Only one that ends just here, and in this log, goes on.
         let mut old = self.sidecar.left_out().await?;
         old.retain(|it| {
             (it.until, it.dated) == (start, before) && wallets.contains(&(it.wallet, start))
         });
-        let new = Vec::from_iter(wallets.into_iter().map(|(wallet, since)| {
+        let mut new = Vec::from_iter(wallets.into_iter().map(|(wallet, since)| {
             let earlier = old.iter().filter(|it| it.wallet == wallet).map(|it| it.since);
             Omission { wallet, since: earlier.min().unwrap_or(since), until, dated }
         }));
+        // A feed that has gone back passes what it has filed.
+        if start < furthest {
+            for whole in std::mem::take(&mut new) {
+                new.extend(self.store.unfiled_parts(whole).await?);
+            }
+        }
         self.sidecar.add_left_out(&old, &new).await?;
         Ok(self.store.note_left_out(&old, &new).await?)
     }
 
     /// A restored database would file those that it has not reached behind their readers.
     pub(crate) async fn put_back_left_out(&self) -> sqlx::Result<()> {
+        self.settle_absences().await?;
         let (furthest, mut lost) =
             (self.store.cursor().await?.furthest(), self.sidecar.left_out().await?);
         lost.iter_mut().for_each(|it| it.since = it.since.max(furthest));
@@ -74,20 +85,34 @@ impl Watchlist {
         self.store.note_left_out(&[], &lost).await
     }
 
+    /// Whether this copy is known to have the right to read a wallet.
+    pub(crate) async fn may_read(&self, payer: &Payer) -> sqlx::Result<impl Fn(WalletId) -> bool> {
+        let has_log = self.sidecar.log_access().await? == Some(true);
+        Ok(move |it| has_log || payer.client.has_pass_for(it))
+    }
+
+    /// At a start, it finds all that a wallet was left out of before the survey, so that the bank is asked once.
+    pub(crate) async fn take_back_the_absent(&self, payer: &Payer) -> Result<(), CallError> {
+        self.put_back_left_out().await?;
+        let (left_out, absences) = (self.store.left_out().await?, self.store.absences().await?);
+        let mut absent = Vec::from_iter(left_out.iter().map(|it| it.wallet).chain(absences.open()));
+        absent.retain(|it| !self.unwatched.contains(it));
+        if absent.is_empty() || self.is_undone(&payer.client).await? {
+            return Ok(());
+        }
+        self.look_ahead(Vec::new(), false, payer).await
+    }
+
     /// Checks what a wallet was left out of, once this copy files it again.
     async fn survey_returned(&self, payer: &Payer) -> Result<(), CallError> {
-        let select =
-            "SELECT wallet, since, until, dated FROM left_out GROUP BY wallet, since, until, dated";
-        let mut due = self.store.omissions(select).await?;
-        let has_log =
-            payer.client.has_members_pass() || self.sidecar.log_access().await? == Some(true);
-        due.retain(|&Omission { wallet, .. }| {
-            !self.unwatched.contains(&wallet) && (has_log || payer.client.has_pass_for(wallet))
-        });
+        let (mut due, may_read) = (self.store.left_out().await?, self.may_read(payer).await?);
+        due.retain(|it| !self.unwatched.contains(&it.wallet) && may_read(it.wallet));
         if due.is_empty() {
             return Ok(());
         }
-        let missing = self.missing_among(&due, payer).await?;
+        let settled = self.sidecar.settled().await?;
+        let open = due.iter().copied().filter(|it| settled.get(&it.wallet) < Some(&it.dated));
+        let missing = self.missing_among(&Vec::from_iter(open), payer).await?;
         Ok(self.store.note_surveyed(&[], &due, &missing).await?)
     }
 
@@ -203,7 +228,7 @@ async fn may_have_moved(client: &Client, part: Omission, account: &AccountSummar
 }
 
 /// How many transfers the account has had before this position.
-async fn count_before(
+pub(crate) async fn count_before(
     client: &Client,
     wallet: WalletId,
     currency: Currency,
@@ -229,6 +254,13 @@ impl Store {
         Ok(select.fetch_all(&self.readers).in_time().await?.into_iter().collect())
     }
 
+    pub(crate) async fn left_out(&self) -> sqlx::Result<Vec<Omission>> {
+        self.omissions(
+            "SELECT wallet, since, until, dated FROM left_out GROUP BY wallet, since, until, dated",
+        )
+        .await
+    }
+
     /// What a survey has halted the feed for.
     pub(crate) async fn missing(&self) -> sqlx::Result<Vec<Omission>> {
         self.omissions(
@@ -248,8 +280,7 @@ impl Store {
     async fn note_left_out(&self, old: &[Omission], new: &[Omission]) -> sqlx::Result<()> {
         let mut change = self.begin_unsynced().await?;
         for_omissions(&mut change, DELETE_LEFT_OUT, old).await?;
-        let insert = "INSERT INTO left_out VALUES ROWS ON CONFLICT DO NOTHING";
-        for_omissions(&mut change, insert, new).await?;
+        add_left_out(&mut change, new).await?;
         change.commit().in_time().await
     }
 
@@ -279,6 +310,11 @@ impl Store {
         note_missing(&mut change, missing).await?;
         change.commit().in_time().await
     }
+}
+
+/// These are surveyed once their wallets are back.
+pub(crate) async fn add_left_out(change: &mut AnyConnection, new: &[Omission]) -> sqlx::Result<()> {
+    for_omissions(change, "INSERT INTO left_out VALUES ROWS ON CONFLICT DO NOTHING", new).await
 }
 
 /// Halts the feed for these.

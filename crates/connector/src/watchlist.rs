@@ -29,8 +29,12 @@ pub struct Watchlist {
     pub(crate) standing: Mutex<Standing>,
     /// Whether those have yet to be watched and checked.
     pub(crate) is_taking_up: AtomicBool,
+    /// Whether every wallet that this copy files has been [compared](crate::old_gaps), though others have not.
+    pub(crate) has_compared_its_own: AtomicBool,
     /// Those that the feed goes on without, where it may not read the log.
     pub(crate) unwatched: Vec<WalletId>,
+    /// Held during an acknowledgement.
+    pub(crate) acknowledging: Mutex<()>,
     known: Mutex<Known>,
 }
 
@@ -96,6 +100,8 @@ impl Watchlist {
             unwatched,
             standing: Mutex::default(),
             is_taking_up: false.into(),
+            has_compared_its_own: false.into(),
+            acknowledging: Mutex::default(),
             known: Mutex::default(),
         };
         list.remember(&mut *list.known.lock().await, watches.into_iter(), None).await?;

@@ -125,12 +125,19 @@ pub struct Connect {
 impl Connect {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
         let is_rewinding = self.rewind_to.is_some();
-        let ending = tidewater_node::run_service(self.serve(output))?;
-        ensure!(
-            ending.is_some() || !is_rewinding,
-            "it was stopped; see /v1/status, and run it again"
-        );
-        Ok(ending.unwrap_or(Ending::Success))
+        tidewater_node::run_service(async |mut stop| {
+            let started = tokio::select! {
+                started = self.start(output) => started?,
+                () = &mut stop => {
+                    ensure!(!is_rewinding, "it was stopped; see /v1/status, and run it again");
+                    None
+                }
+            };
+            if let Some((connector, port)) = started {
+                connector.run(port, stop).await?;
+            }
+            Ok(Ending::Success)
+        })
     }
 
     fn check(&self) -> anyhow::Result<()> {
@@ -196,7 +203,8 @@ impl Connect {
             })
     }
 
-    async fn serve(self, output: Output) -> anyhow::Result<Ending> {
+    /// There is nothing to run after a rewind.
+    async fn start(self, output: Output) -> anyhow::Result<Option<(Connector, TcpListener)>> {
         self.check()?;
         let keys =
             self.key.iter().map(|path| wallet_file::read(path).map(|it| (it.wallet, it.key)));
@@ -219,7 +227,7 @@ impl Connect {
         let store = self.open_store(&client).await?;
         let watchlist = self.open_watchlist(&store, &client).await?;
         if let Some(position) = self.rewind_to {
-            return rewind(&watchlist, &client, Position(position), output).await;
+            return rewind(&watchlist, &client, Position(position), output).await.map(|()| None);
         }
         let own = BTreeSet::from_iter(keys.iter().map(|it| it.0));
         let group = match self.keys_per_wallet {
@@ -254,7 +262,7 @@ impl Connect {
             releases_holds,
             keep,
         };
-        Err(connector.run(listen_and_say_so(self.listen, output)?).await.into())
+        Ok(Some((connector, listen_and_say_so(self.listen, output)?)))
     }
 }
 
@@ -297,7 +305,7 @@ async fn rewind(
     client: &Client,
     position: Position,
     output: Output,
-) -> anyhow::Result<Ending> {
+) -> anyhow::Result<()> {
     // A loss that becomes known later must stop the feed again.
     let losses = client.network().committee().configuration().accepted_losses();
     let sound =
@@ -306,5 +314,5 @@ async fn rewind(
     watchlist.rewind(position, losses, client).await?;
     let text = format!("The feed goes on from position {position}.");
     output.show(&json!({ "next_position": position.0 }), text)?;
-    Ok(Ending::Success)
+    Ok(())
 }

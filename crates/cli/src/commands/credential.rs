@@ -3,6 +3,7 @@
 use clap::Args;
 use serde_json::json;
 use tidewater_api::Limits;
+use tidewater_client::SPONSORED_TOKEN_PREFIX;
 use tidewater_protocol::WalletId;
 
 use crate::output::{Ending, Output};
@@ -18,7 +19,8 @@ pub struct Credential {
 
 impl Credential {
     pub fn run(self, output: Output) -> anyhow::Result<Ending> {
-        let token = hex::encode(rand::random::<[u8; 32]>());
+        let prefix = if self.wallet.is_empty() { "" } else { SPONSORED_TOKEN_PREFIX };
+        let token = prefix.to_owned() + &hex::encode(rand::random::<[u8; 32]>());
         let mut credential = tidewater_api::Credential::new(&self.name, &token, Limits::CREDENTIAL);
         if !self.wallet.is_empty() {
             credential.wallets = Some(self.wallet.into_iter().collect());

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures_util::future::try_join_all;
 use itertools::Itertools;
-use tidewater_client::{Client, ReadError};
-use tidewater_protocol::{Currency, WalletId};
+use tidewater_client::{Client, Final, Outbox, OutboxError, ReadError, Used};
+use tidewater_protocol::{Currency, Reference, WalletId};
 
 use super::terms;
 use crate::connection::POLL_INTERVAL;
@@ -48,6 +48,20 @@ pub async fn to_move(
     let held = held.context("without --currency, the wallet's accounts must be read first")?;
     let usual = usual(client);
     if held.iter().all(|&it| it == usual) { Ok(usual) } else { Err(Unnamed(held).into()) }
+}
+
+/// The usual one, if the reference is used and has moved no other. It then cannot pay in the wrong one,
+/// whatever the wallet has been credited since.
+pub async fn of_repeat(
+    client: &Client,
+    outbox: &Outbox,
+    (wallet, key): (WalletId, Reference),
+) -> Result<Option<Currency>, OutboxError> {
+    let usual = usual(client);
+    Ok(match outbox.find(&[wallet], key).await?.as_ref().map(Final::used) {
+        Some(Used::Settled(sent, _)) if sent.legs().any(|it| it.currency != usual) => None,
+        used => used.map(|_| usual),
+    })
 }
 
 /// For an issuer's order: the named one, or else the only one that it issues.

@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_client::{
     Client, Final, FullId, Meaning, Outbox, OutboxAnswer, OutboxError, ReadError, Scope, SignError,
-    Signer, Stored, SubmitError, Used, sent_ids, unsigned,
+    Signer, Stored, SubmitError, sent_ids, unsigned,
 };
 use tidewater_protocol::{
     Action, Currency, CurrencyRules, Order, Outcome, Receipt, Reference, Rejection, Transfer,
@@ -98,18 +98,10 @@ impl Terms {
             Err(error) if self.reference.is_some() && error.is::<ReadError>() => {
                 Err(error.context(MayBePaid))
             }
-            // A credit in another currency has come since. A used reference cannot pay in the wrong one.
             Err(error) => {
                 let Some(key) = &self.reference else { return Err(error) };
-                let (outbox, usual) =
-                    (self.options.open(client, connection), currency::usual(client));
-                match outbox.find(&[wallet], key.bytes).await?.as_ref().map(Final::used) {
-                    None => Err(error),
-                    Some(Used::Settled(sent, _)) if sent.legs().any(|it| it.currency != usual) => {
-                        Err(error)
-                    }
-                    Some(_) => Ok(usual),
-                }
+                let outbox = self.options.open(client, connection);
+                currency::of_repeat(client, &outbox, (wallet, key.bytes)).await?.ok_or(error)
             }
             currency => currency,
         }

@@ -274,7 +274,12 @@ impl Open {
     async fn run(self, output: Output) -> anyhow::Result<Ending> {
         let (client, funder) = (self.connection.client().await?, wallet_file::read(&self.from)?);
         client.read_with(funder.wallet, &funder.key)?;
-        let currency = currency::to_move(&client, self.currency, funder.wallet).await?;
+        let currency = match currency::to_move(&client, self.currency, funder.wallet).await {
+            Err(error) if error.is::<Unnamed>() && self.file.exists() => {
+                self.currency_of_funding(&client, funder.wallet).await?.ok_or(error)?
+            }
+            currency => currency?,
+        };
         let amount = terms::parse_amount(&client, currency, &self.amount).await?;
         let least = terms::rules(&client, currency).await?.reserve.saturating_mul(2);
         let needed = describe::amount(&client.network().committee(), currency, least);
@@ -325,15 +330,34 @@ impl Open {
         Ok(Ending::Success)
     }
 
+    /// The usual currency, if an earlier run has funded the wallet in that. A rejected one does not count, since
+    /// this run would go on to the next reference.
+    async fn currency_of_funding(
+        &self,
+        client: &Client,
+        funder: WalletId,
+    ) -> anyhow::Result<Option<Currency>> {
+        let outbox = self.outbox.open(client, &self.connection);
+        for key in funding_references(wallet_file::read(&self.file)?.wallet) {
+            match outbox.find(&[funder], key).await? {
+                None => break,
+                Some(it) if it.has_paid() => {
+                    return Ok(currency::of_repeat(client, &outbox, (funder, key)).await?);
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(None)
+    }
+
     /// A rejection uses up its reference. So each run goes through the same references in turn, past
     /// those that earlier runs have lost.
     async fn fund(&self, client: &Client, funder: &KeyFile, leg: Leg) -> anyhow::Result<Verdict> {
-        let (outbox, mut name) =
-            (self.outbox.open(client, &self.connection), format!("open {}", leg.to));
-        loop {
+        let outbox = self.outbox.open(client, &self.connection);
+        for reference in funding_references(leg.to) {
             let mut order =
                 client.order_for(vec![funder.signatory()], Action::Pay { legs: vec![leg] }).await;
-            order.reference = Reference::from_text(&name).expect("it has text");
+            order.reference = reference;
             let has_signed = Cell::new(false);
             let sign = |it: &_| terms::sign(it, &[&funder.key]).inspect(|_| has_signed.set(true));
             let genesis = self.connection.genesis();
@@ -350,7 +374,12 @@ impl Open {
             if !was_rejected {
                 return result;
             }
-            name.push('+');
         }
+        unreachable!("there is always another reference")
     }
+}
+
+fn funding_references(wallet: WalletId) -> impl Iterator<Item = Reference> {
+    let name = move |count| format!("open {wallet}{}", "+".repeat(count));
+    (0..).map(move |it| Reference::from_text(&name(it)).expect("it has text"))
 }

@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, HashMap};
 
 use tidewater_client::Resolution;
-use tidewater_connector::Instruction;
 use tidewater_protocol::{Action, Leg, Reference, Transfer};
 use tidewater_sheet::{Row, report};
 
@@ -31,19 +30,14 @@ pub async fn check(run: &Run<'_>, unpaid: &[&Row]) -> anyhow::Result<()> {
     for rows in unpaid.chunks(ROWS_AT_ONCE) {
         let others =
             rows.iter().flat_map(|&row| spellings(&row.reference).map(move |it| (row, it)));
-        let others = Vec::from_iter(others.filter_map(|(row, text)| {
-            let instruction = Instruction {
-                reference: Reference::from_text(&text)?,
-                text: Reference::text_to_carry(&text).into(),
-                ..row.instruction.clone()
-            };
-            Some((row, text, instruction))
-        }));
+        let others =
+            others.filter_map(|(row, text)| Some((Reference::from_text(&text)?, row, text)));
+        let others = Vec::from_iter(others);
         if others.is_empty() {
             continue;
         }
-        let payments = run.payer.review(others.iter().map(|it| &it.2)).await?;
-        let used = others.iter().zip(&payments).filter(|it| !it.1.status.is_open());
+        let answers = run.payer.look_up(rows[0].leg.from, others.iter().map(|it| it.0)).await?;
+        let used = others.iter().zip(answers).filter_map(|(other, it)| Some((other, it?)));
         let mut fault = |row: &Row, verb: &str, text: &str| {
             let fault = format!(
                 "{} {verb} as {text}. A spreadsheet may have changed the zeros, so go \
@@ -53,13 +47,13 @@ pub async fn check(run: &Run<'_>, unpaid: &[&Row]) -> anyhow::Result<()> {
             faults.entry(row.line).or_insert(fault);
         };
         let (mut uses, mut ids) = (Vec::new(), Vec::new());
-        for ((row, text, _), payment) in used {
-            if payment.other_effects.is_none() {
+        for ((_, row, text), answer) in used {
+            if answer.other_effects().is_none() {
                 fault(row, MAY_BE_PAID, text);
             }
-            for id in payment.id.iter().chain(payment.other_effects.iter().flatten()) {
-                uses.push((row, text, payment.has_paid && payment.id == Some(*id)));
-                ids.push(*id);
+            for &id in [answer.id()].iter().chain(answer.other_effects().unwrap_or_default()) {
+                uses.push((row, text, answer.has_paid() && answer.id() == id));
+                ids.push(id);
             }
         }
         for ((row, text, has_paid), found) in

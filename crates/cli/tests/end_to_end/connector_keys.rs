@@ -163,6 +163,32 @@ fn a_key_is_paid_once_if_its_wallet_is_added_to_another_copy_later() {
     assert_eq!(both.order("payments", "OLD", payment(&folder, common)).0, 409);
 }
 
+/// An earlier release found such a key by the links between wallets.
+#[test]
+fn a_copy_that_lacks_a_wallet_does_not_pay_what_that_has_paid_outside_the_group() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let [common, added] = &wallets(&folder);
+    let both = start(&folder, &[common, added], GROUP);
+    assert_eq!(both.order("payments", "CLAIMED", payment(&folder, added)).0, 200);
+    pay_unclaimed(&folder, added, "OLD");
+    let alone = start(&folder, &[common], GROUP);
+    let repeat = alone.order("payments", "OLD", payment(&folder, common)).0;
+    tidewater_testkit::expect_failure("links-1", "it is paid again", || {
+        assert_eq!(repeat, 409, "it is paid again");
+    });
+}
+
+#[test]
+fn another_wallets_payment_in_a_shared_database_is_not_called_ours() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let start = |it| Connector::start(&folder, &format!("--key {it} --keys-per-wallet"));
+    let [ours, theirs] = [BOB, ALICE].map(start);
+    assert_eq!(theirs.order("payments", "INV-1", payment(&folder, ALICE)).0, 200);
+    assert_eq!(ours.call("payments?reference=INV-1", None).0, 404);
+}
+
 #[test]
 fn a_key_that_another_wallet_has_just_paid_outside_the_group_is_not_paid_again() {
     let folder = Folder::new();
@@ -555,7 +581,7 @@ fn beside_such_a_payment_an_order_is_answered_by_its_contents() {
     assert_eq!(find(&early, "AFTER")["status"], "rejected");
     pay_plainly(&folder, ALICE, BOB, "TWO");
     paid.push(("AFTER", pay_plainly(&folder, ALICE, BOB, "AFTER")));
-    pay_plainly(&folder, ALICE, "localnet/wallets/carol.key", "FEE");
+    let fee = pay_plainly(&folder, ALICE, "localnet/wallets/carol.key", "FEE");
     let before = balance(&folder);
     for copy in [early, copy()] {
         for &(key, id) in &paid {
@@ -570,6 +596,8 @@ fn beside_such_a_payment_an_order_is_answered_by_its_contents() {
             assert_eq!(copy.order("payments", key, payment(&folder, poor)).1["status"], "rejected");
             assert_eq!(find(&copy, key)["status"], "rejected");
         }
+        assert_eq!(find(&copy, "FEE")["plain_transfers"], json!([fee]));
+        assert_eq!(find(&copy, "ALONE")["plain_transfers"], Value::Null);
     }
     assert_eq!(balance(&folder), before);
 }

@@ -159,3 +159,21 @@ fn a_call_whose_caller_gives_up_is_counted() {
     });
     signal("CONT", localnet.validator_processes()[0]);
 }
+
+#[test]
+fn a_stop_lets_the_open_calls_end_and_begins_no_other() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let gate = "grep -q OPEN m$$ && touch asked && for _ in $(seq 600); do test -e go && break; sleep 0.05; done";
+    crate::connector_keys::outside_key(&folder, gate);
+    let mut connector = Connector::start(&folder, "--key slow.key");
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_pays(&folder, &connector, "OPEN"));
+        eventually("it is being signed", || folder.path("asked").exists());
+        signal("TERM", connector.process.0.id().into());
+        eventually("it has stopped taking calls", || connector.status().0 != 200);
+        assert!(connector.status().1.to_string().contains("is stopping"));
+        folder.write("go", "");
+    });
+    assert_eq!(exit_code(&mut connector.process), Some(0));
+}

@@ -1,6 +1,8 @@
 //! Three firms on a private network, each with its own key, connector and bank.
 
 mod outside_signers;
+#[cfg(target_os = "linux")]
+mod stuck_peers;
 
 use std::collections::HashSet;
 use std::sync::mpsc::sync_channel;

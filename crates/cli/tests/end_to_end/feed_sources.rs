@@ -49,6 +49,15 @@ fn a_feed_begins_while_its_sponsor_is_down() {
     let folder = Folder::new();
     let (localnet, options) = sponsored(&folder);
     signal("KILL", localnet.validator_processes()[3]);
+    wait_for(&Connector::start(&folder, &options), &["25.00"]);
+}
+
+#[test]
+fn a_feed_begins_while_its_sponsor_is_down_with_a_token_of_an_earlier_release() {
+    let folder = Folder::new();
+    let (localnet, options) = sponsored(&folder);
+    signal("KILL", localnet.validator_processes()[3]);
+    let options = options.replace(tidewater_client::SPONSORED_TOKEN_PREFIX, "");
     let connector = Connector::start(&folder, &options);
     eventually("it has filed, or given up", || {
         let (code, status) = connector.status();

@@ -311,9 +311,11 @@ async fn a_cancellation_does_not_deny_a_seizure_of_version_7() {
     crate::upgrade::amend(&folder, "powers", "--set issuer_seizes_USD=1");
     seize_plainly(&folder).await;
     let answer = folder.run(&format!("cancel --from {ISSUER} --reference COURT"));
-    expect_failure("final-4", "Nothing was paid", || {
-        assert_ne!(answer.code, 0, "{}", answer.output);
-    });
+    assert_ne!(answer.code, 0, "{}", answer.output);
+    let (issuer, outbox) = (folder.wallet(ISSUER).id(), folder.path("another"));
+    let outbox = tidewater_client::Outbox::new(folder.client(), outbox);
+    assert!(outbox.find(&[issuer], key("COURT")).await.unwrap().is_some_and(|it| it.has_paid()));
+    assert!(outbox.find(&[issuer], key("FREE")).await.unwrap().is_none());
 }
 
 /// Alice pays Bob each of these amounts without an outbox.
@@ -359,4 +361,17 @@ async fn a_number_is_not_paid_again_with_other_zeros_whatever_else_has_used_it_f
     }
     let other = file.replace(",60,", ",61,").replace("@,61,5,January\n", "");
     crate::pay_file::pay(&folder, &other, "--run B --count 4 --total 244").json(0);
+}
+
+#[test]
+fn the_check_of_zeros_uses_up_no_other_reference() {
+    let folder = Folder::new();
+    let (localnet, lose) = network_that_can_accept_a_loss(&folder);
+    let (head, pay) = ("to,amount,reference", crate::pay_file::pay);
+    let january =
+        || pay(&folder, &format!("{head}\n@,60,000123\n"), "--run A --count 1 --total 60");
+    january().json(0);
+    pay(&folder, &format!("{head}\n@,70,123\n"), "--run B --count 1 --total 70").json(0);
+    let _localnet = lose(localnet);
+    assert_eq!(january().json(0)["applied"], 1);
 }

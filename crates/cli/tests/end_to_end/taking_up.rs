@@ -1,6 +1,6 @@
 //! A feed that answers 200 lacks nothing of a wallet that has been added to its options.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::connector::{Connector, TOKEN, amounts_of};
 use crate::feed::{NOTARY, network_that_can_accept_a_loss, pay, refusal, rewind, shell, watching};
@@ -9,9 +9,16 @@ use crate::postgres::Postgres;
 
 pub const CAROL: &str = "localnet/wallets/carol.key";
 /// Takes from the files what a2ceeff6 did not keep.
-pub const AS_OF_THE_LAST_RELEASE: &str = "python3 -c \"import sqlite3; sqlite3.connect('connector.db').executescript(\
+const AS_OF_THE_LAST_RELEASE: &str = "python3 -c \"import sqlite3; sqlite3.connect('connector.db').executescript(\
     'DELETE FROM unproven; DROP TABLE surveyed; DROP TABLE left_out; ALTER TABLE feed DROP returns; \
-    ALTER TABLE feed DROP losses; ALTER TABLE feed DROP upgraded_at; UPDATE feed SET steps = 15')\"";
+    ALTER TABLE feed DROP losses; ALTER TABLE feed DROP upgraded_at; ALTER TABLE feed DROP noted_losses; \
+    UPDATE feed SET steps = 15')\"";
+
+/// That release noted no omission. Under another name, the feed heeds none of those on the ledger.
+pub fn forget_all_that_the_last_release_lacked(folder: &Folder) {
+    let rename = "python3 -c \"import sqlite3; sqlite3.connect('connector.db').executescript('UPDATE feed SET name = secret')\"";
+    shell(folder, &format!("{AS_OF_THE_LAST_RELEASE}; {rename}; rm localnet/watched-*"));
+}
 
 #[track_caller]
 pub fn wait_for(connector: &Connector, amounts: &[&str]) {
@@ -237,7 +244,7 @@ fn a_second_rewind_for_a_loss_files_nothing_from_before_a_later_wallet_was_added
 
 /// Follows the advice of a feed that stops for new wallets, or for a loss, until it has these credits.
 #[track_caller]
-fn acknowledge_and_rewind(
+pub fn acknowledge_and_rewind(
     folder: &Folder,
     connector: &Connector,
     options: &str,
@@ -365,17 +372,23 @@ fn a_wallet_that_comes_back_stops_the_feed_only_if_it_has_moved_meanwhile() {
     all_with_carol().iter().for_each(|it| wait_for(it, &["1.00"]));
     pay(&folder, BOB, "2");
     all_without().iter().for_each(|it| wait_for(it, &["1.00", "2.00"]));
+    let back = all_with_carol();
     pay(&folder, CAROL, "3");
-    all_with_carol().iter().for_each(|it| wait_for(it, &["1.00", "2.00", "3.00"]));
-    pay(&folder, CAROL, "4");
+    back.iter().for_each(|it| wait_for(it, &["1.00", "2.00", "3.00"]));
+    drop(back);
+    let position_of = |paid: Value| paid["receipt"]["inclusion"]["entry"]["position"].as_u64();
+    let gap = position_of(pay(&folder, CAROL, "4")).unwrap();
     pay(&folder, BOB, "5");
     all_without().iter().for_each(|it| wait_for(it, &["1.00", "2.00", "3.00", "5.00"]));
     for connector in all_with_carol() {
         wait_for_a_stop(&connector, "watched/unproven");
-        let unproven = json!([{ "wallet": carol, "complete_from": 6, "missing_from": 4 }]);
-        assert_eq!(connector.call("watched/unproven", None).1, unproven);
+        let unproven = connector.call("watched/unproven", None).1;
+        // It ends after her credit and Bob's, or after this feed's note or the other's.
+        let ends = gap + 2..=gap + 4;
+        let fits = |end| json!([{ "wallet": carol, "complete_from": end, "missing_from": gap }]);
+        assert!(ends.map(fits).any(|it| it == unproven), "{unproven}");
         assert_eq!(
-            connector.call("watched", Some(json!({ "wallets": [carol], "from": 4 }))).0,
+            connector.call("watched", Some(json!({ "wallets": [carol], "from": gap }))).0,
             200
         );
         wait_for(&connector, &["1.00", "2.00", "3.00", "4.00", "5.00"]);
@@ -435,7 +448,7 @@ fn a_gap_that_an_earlier_release_has_left_stops_the_feed() {
     );
     pay(&folder, CAROL, "7");
     wait_for(&with_carol(&folder, ""), &["1.00", "7.00"]);
-    shell(&folder, &format!("{AS_OF_THE_LAST_RELEASE}; rm localnet/watched-*"));
+    forget_all_that_the_last_release_lacked(&folder);
 
     let (connector, carol) = (with_carol(&folder, "--from 1"), folder.wallet(CAROL).id());
     eventually("it has found the gap", || {

@@ -207,3 +207,17 @@ fn a_statement_of_many_pages_streams_as_it_would_be_made_in_memory() {
     let whole = runtime.block_on(client.statement(alice.id(), Currency::USD, since, until));
     assert!(streamed.lines().count() > 2000 && streamed == whole.unwrap().to_csv());
 }
+
+#[test]
+fn the_repeat_of_an_opening_needs_no_currency_after_its_funder_has_got_another() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(1);
+    let open = |name| folder.run(&format!("--json wallet open {name} --from {ALICE} --amount 15"));
+    let opened = open("new.key").json(0);
+    let pesos = format!("--to {ALICE} --amount 100 --currency MXN");
+    folder.run(&format!("--json send --from localnet/wallets/provider.key {pesos}")).json(0);
+    assert_eq!(open("new.key").json(0), opened);
+    folder.assert_balance("new.key", 1500);
+    folder.run("--json wallet new other.key").json(0);
+    open("other.key").assert_fails_with("--currency");
+}

@@ -78,8 +78,10 @@ fn a_signer_that_is_away_stops_no_other_wallet_with_an_empty_folder() {
     outside_key(&folder, "exit 1");
     let connector =
         Connector::start(&folder, &format!("--key slow.key --key {CAROL} --group-key {CAROL}"));
+    let answer = connector.order("payments", "OTHER", payment(&folder, CAROL));
+    let cause = format!("the signer of {}", folder.wallet(ALICE).id());
+    assert!(answer.0 == 200 || answer.1.to_string().contains(&cause), "{answer:?}");
     tidewater_testkit::expect_failure("outer-5", "the other wallet has stopped", || {
-        let answer = connector.order("payments", "OTHER", payment(&folder, CAROL));
         assert!(answer.0 == 200, "the other wallet has stopped: {answer:?}");
     });
 }

@@ -19,6 +19,8 @@ use crate::{SignError, Signer};
 const PLACES: usize = 2;
 /// How long a signer that is down is left alone. A wrong PIN must not be tried for every order.
 const PAUSE: Duration = Duration::from_secs(1);
+/// What a job is taken to need until one has been timed, and at most.
+const SLOWEST_PACE: Duration = Duration::from_secs(1);
 
 /// Serves jobs in the order of their arrival. Clones are the same queue.
 #[derive(Clone)]
@@ -28,6 +30,8 @@ pub struct SignerQueue {
     health: Arc<tokio::sync::Mutex<Health>>,
     /// Since when the signer has been asked, and has given no answer.
     silent_since: Arc<Mutex<Option<Instant>>>,
+    /// How long its last job took.
+    pace: Arc<Mutex<Duration>>,
     patience: Duration,
 }
 
@@ -45,6 +49,7 @@ impl Default for SignerQueue {
             places: Semaphore::new(PLACES).into(),
             health: Arc::new(Health::Well.into()),
             silent_since: Arc::default(),
+            pace: Arc::new(SLOWEST_PACE.into()),
             patience: COMMAND_TIMEOUT,
         }
     }
@@ -59,6 +64,11 @@ impl SignerQueue {
             () = self.has_hung(began) => Err(silence()),
             place = self.places.clone().acquire_owned() => Ok(place.expect("it is never closed")),
         }
+    }
+
+    /// About how long the signer takes for a job.
+    pub fn pace(&self) -> Duration {
+        *self.pace.lock()
     }
 
     /// Lets `job` use the signer, on a thread that may block. It fails as [`Self::place`] does, and
@@ -115,7 +125,9 @@ impl SignerQueue {
         {
             return Err(SignError::Failed(signer.id(), io::Error::other(why.clone())));
         }
+        let began = Instant::now();
         let answer = self.ask(|| job(signer));
+        *self.pace.lock() = SLOWEST_PACE.min(began.elapsed());
         // A call that hangs says nothing of the next.
         let is_refused = answer.as_ref().is_err_and(|it| !is_silence(it));
         *health = if is_refused { Health::InDoubt(signer.clone()) } else { Health::Well };

@@ -10,9 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_protocol::{
-    Action, Leg, Reference, Signatory, Timestamp, Transfer, TransferError, TransferId, WalletId,
-};
+use tidewater_protocol::{Reference, Signatory, Transfer, TransferError, TransferId, WalletId};
 
 use super::request::Request;
 use super::used::{CARRIED, Used, reason_of};
@@ -21,7 +19,7 @@ use super::{EarlierOrder, Outbox, OutboxAnswer, OutboxError, Scope};
 use crate::book::blocking;
 use crate::reads::CALLS_AT_ONCE;
 use crate::reads::waits::POLL_INTERVAL;
-use crate::{LogRecord, Search, Signer};
+use crate::{Search, Signer};
 
 /// So many of a folder's files are read, and their answers synced, together.
 const FILES_AT_ONCE: usize = 1024;
@@ -87,27 +85,6 @@ impl Outbox {
             wallet.debt.last_try.lock().1.get_or_insert_with(Instant::now);
         }
         Ok(is_done)
-    }
-
-    /// Protocol version 7 entered no seizure without claims. Its issuer's statement has it, as a credit (O11).
-    pub(super) async fn carry_seizure(&self, leg: Leg, key: Reference) -> Result<(), OutboxError> {
-        let has_all =
-            self.client.network().epochs().first().configuration().rules().entered_seizures;
-        if has_all || matches!(self.wallet(leg.to).book.search(key).await?, Search::Used(_)) {
-            return Ok(());
-        }
-        let keep = |first: &mut Option<TransferId>, LogRecord { transfer, .. }| {
-            let is_seizure =
-                || matches!(transfer.action(), Ok(Action::Seize { leg: it }) if it.to == leg.to);
-            if transfer.reference() == key && is_seizure() {
-                *first = Some(transfer.id());
-            }
-        };
-        let statement = self.client.period((leg.to, leg.currency), None, Timestamp::NEVER, keep);
-        if let Some(id) = statement.await?.kept {
-            self.carry(leg.to, vec![(key, id)]).await?;
-        }
-        Ok(())
     }
 
     /// Keeps trying for `patience` while the validators cannot be read.

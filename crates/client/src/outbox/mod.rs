@@ -13,6 +13,7 @@ mod error;
 mod fences;
 pub(crate) mod finality;
 pub(crate) mod lifetime;
+mod old_seizures;
 mod request;
 mod search;
 mod told;

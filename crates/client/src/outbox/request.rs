@@ -106,11 +106,7 @@ impl<'a> Request<'a> {
         {
             return Err(OutboxError::ReferenceInUse(hold));
         }
-        self.outbox.pay_debts(self.claiming(), self.patience()).await?;
-        if let Action::Seize { leg } = self.order.action {
-            Box::pin(self.outbox.carry_seizure(leg, self.order.reference)).await?;
-        }
-        Ok(())
+        self.outbox.pay_debts(self.claiming(), self.patience()).await
     }
 
     fn claiming(&self) -> &[Arc<Wallet>] {

@@ -86,7 +86,9 @@ async fn gather(
     let (key, moment) = (query.question.key, query.is_strict.then_some(query.moment));
     let (mut heads, mut entries, mut kept) = (Vec::new(), Vec::new(), Vec::new());
     // O8. It can take long, so it comes before the heads are read.
-    if query.question.order.is_some_and(|it| it.action == Action::Note && it.memo == CANCELLED) {
+    let order = query.question.order;
+    let is_cancellation = order.is_some_and(|it| it.action == Action::Note && it.memo == CANCELLED);
+    if is_cancellation {
         for wallet in query.wallets {
             let whole = Box::pin(wallet.whole_book()).await?;
             let (found, _) = Box::pin(whole.entries_since(key, moment)).await?;
@@ -105,7 +107,12 @@ async fn gather(
             kept.extend(wallet.kept(key).await?.into_iter().map(|it| (it, wallet)));
         }
     }
-    if entries.is_empty() && kept.is_empty() {
+    let may_deny = order.is_none_or(|it| matches!(it.action, Action::Seize { .. }));
+    let seizures = match is_cancellation || may_deny {
+        true => old_seizures(client, query).await?,
+        false => Vec::new(),
+    };
+    if entries.is_empty() && kept.is_empty() && seizures.is_empty() {
         return Ok((Vec::new(), heads));
     }
     let reading = async {
@@ -123,6 +130,8 @@ async fn gather(
                 in_books.push(Candidate { used, wallet, is_carried: carried.is_some() });
             }
         }
+        let is_new = |new: &Candidate| in_books.iter().all(|it| it.used.id() != new.used.id());
+        in_books.extend(Vec::from_iter(seizures.into_iter().filter(is_new)));
         kept.sort_by_key(|it| matches!(it.0, Kept::Told(_)));
         for (answer, wallet) in kept {
             let (used, is_carried) = match answer {
@@ -139,6 +148,18 @@ async fn gather(
         Ok::<_, OutboxError>(in_books)
     };
     Ok((Box::pin(reading).await?, heads))
+}
+
+/// The key's uses that may be in no book (O11).
+async fn old_seizures(client: &Client, query: &Query<'_>) -> Result<Vec<Candidate>, ReadError> {
+    let (key, mut found) = (query.question.key, Vec::new());
+    for wallet in query.wallets {
+        for id in wallet.old_seizures.under(key, (client, wallet.id), query.moment).await? {
+            let (used, wallet) = (read(client, id, &[]).await?, wallet.clone());
+            found.push(Candidate { used, wallet, is_carried: false });
+        }
+    }
+    Ok(found)
 }
 
 /// What is left of a transfer that was a final answer. Mostly it is among those that are `known`.

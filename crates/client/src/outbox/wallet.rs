@@ -13,6 +13,7 @@ use super::OutboxError;
 use super::carry::Debt;
 use super::earlier::{EarlierFiles, EarlierOrder};
 use super::fences::Fences;
+use super::old_seizures::OldSeizures;
 use super::told::Told;
 use super::used::Used;
 use crate::book::{Horizon, blocking, has_trace};
@@ -34,6 +35,7 @@ pub(super) struct Wallet {
     /// The file that says that those have been carried over.
     pub carried_mark: PathBuf,
     pub debt: Debt,
+    pub old_seizures: OldSeizures,
     has_files: OnceCell<bool>,
     /// When the catch-up began after which `told` was last read.
     told_at: RwLock<Option<Instant>>,
@@ -64,6 +66,7 @@ impl Wallet {
             book: Book::new(client.clone(), id, stem.with_extension("rust"), horizon),
             whole: Book::new(client.clone(), id, stem.with_extension("whole"), None),
             debt: Debt::default(),
+            old_seizures: OldSeizures::default(),
             has_files: OnceCell::new(),
             told_at: RwLock::default(),
             told_turn: Mutex::default(),

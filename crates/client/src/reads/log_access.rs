@@ -12,12 +12,19 @@ use crate::error::Denials;
 use crate::transport::roster::Roster;
 use crate::{Client, ReadError, Validator};
 
+/// How a token begins that opens only some wallets. Its holder need not ask its validator about the log.
+pub const SPONSORED_TOKEN_PREFIX: &str = "wallets-";
+
 impl Client {
     /// It succeeds if a validator that has the client's token serves it the log, or a quorum does, or f+1
     /// that no f+1 contradict. It is [`ReadError::Forbidden`] if f+1 refuse it, even if others are open.
-    /// With `needs_own_answer`, that also takes the refusal of each validator that has its token.
+    /// With `needs_own_answer`, that also takes the refusal of each validator that has its token, unless
+    /// that is a sponsor's.
     pub async fn check_log_access(&self, needs_own_answer: bool) -> Result<(), ReadError> {
         let endpoints = &self.directory().config.endpoints;
+        let mut tokens = endpoints.iter().filter_map(|it| it.token.as_deref());
+        let needs_own_answer =
+            needs_own_answer && tokens.any(|it| !it.starts_with(SPONSORED_TOKEN_PREFIX));
         let has_token = |it: &Validator| {
             endpoints.iter().any(|own| own.member == it.member && own.token.is_some())
         };

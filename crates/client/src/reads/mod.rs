@@ -9,7 +9,7 @@ mod follower;
 mod governance;
 mod hedged;
 mod history;
-mod log_access;
+pub(crate) mod log_access;
 mod pages;
 mod race;
 mod rotation;

@@ -2,19 +2,20 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tidewater_protocol::{
     BookStatus, Digest, Height, PublicKey, SurveyStatus, Timestamp, WalletId, WalletSummary,
 };
-use tidewater_rpc::{MAX_SURVEYED_WALLETS, SurveyAnswer, SurveyQuery, Surveyed};
+use tidewater_rpc::{BalanceQuery, MAX_SURVEYED_WALLETS, SurveyAnswer, SurveyQuery, Surveyed};
 
-use super::accounts::{check_age, confirm};
+use super::accounts::{check_age, confirm, confirm_count};
 use super::hedged::HedgedRead;
 use crate::error::expect;
 use crate::reads::waits::POLL_INTERVAL;
+use crate::submit::ledger_clock::HARMLESS_LEAD;
 use crate::transport::connection::with_retries;
 use crate::transport::roster::Roster;
 use crate::{Client, ReadError, Validator};
@@ -61,6 +62,20 @@ impl Findings {
 }
 
 impl Client {
+    /// The date of their block. That is its time, unless the ledger's time is ahead of the clocks. A survey
+    /// does not sign it, so a balance of that block is then read.
+    pub async fn date_of(&self, findings: &Findings) -> Result<Timestamp, ReadError> {
+        let SurveyStatus { height, timestamp, .. } = findings.status;
+        if timestamp <= Timestamp::from(SystemTime::now()) + HARMLESS_LEAD {
+            return Ok(timestamp);
+        }
+        let any = BalanceQuery::latest(WalletId::NOBODY, self.any_currency()?);
+        let query = BalanceQuery { height: Some(height), signed: true, ..any };
+        let read = |roster: Arc<Roster>| async move { confirm_count(&roster, query).await };
+        let block = self.in_newest_epoch(read).await?;
+        expect(block.timestamp == timestamp, "the log has changed").map(|()| block.date())
+    }
+
     /// A survey of these wallets. It asks nothing yet.
     pub fn survey(&self, wallets: &[WalletId]) -> Survey {
         let part = |it: &[_]| Part {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tidewater_protocol::{
-    AccountSummary, Balance, BlockResults, BookEntry, Position, SurveyStatus, WalletId,
+    AccountSummary, Balance, BlockResults, BookEntry, Outcome, Position, SurveyStatus, WalletId,
     WalletSummary,
 };
 use tidewater_rpc::{LogRecord, MAX_PAGE_RECORDS};
@@ -113,6 +113,21 @@ impl WalletsFollower {
             (self.bookmark, self.progress.end) = (cut, Some(end).filter(|&it| it != cut));
             return Ok(Stretch { start, end: cut, records });
         }
+    }
+
+    /// Where the log ends now, and the notes from the bookmark up to there. It reads only the
+    /// books, which is far quicker than to follow.
+    pub async fn notes_ahead(&self) -> Result<(Position, Vec<LogRecord>), ReadError> {
+        let (findings, mut records) = (self.survey.read().await?, Vec::new());
+        let unpaid = self.read_books(&findings).await?.1.into_iter();
+        for (wallet, positions) in unpaid.map(|(it, wallet)| (wallet, it)).into_group_map() {
+            for positions in positions.chunks(MAX_PAGE_RECORDS) {
+                let page = self.client.book_records(wallet, positions).await?;
+                records.extend(page.into_iter().filter(|it| it.outcome == Outcome::Applied));
+            }
+        }
+        records.sort_by_key(|it| it.position);
+        Ok((findings.status.log_length, records))
     }
 
     /// The next records, and where they end.

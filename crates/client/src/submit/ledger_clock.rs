@@ -130,9 +130,14 @@ impl Client {
 
     /// Whether the hold's expiry has passed, by a block that f+1 validators sign.
     pub async fn has_expired(&self, hold: &Hold) -> Result<bool, ReadError> {
+        Ok(hold.terms.expiry < self.holds_expired_until().await?)
+    }
+
+    /// Every hold with an earlier expiry has expired, by a block that f+1 validators sign.
+    pub async fn holds_expired_until(&self) -> Result<Timestamp, ReadError> {
         let block = Box::pin(self.latest_block()).await.ok_or(ReadError::Unconfirmed)?;
         let is_dated = self.network().committee().configuration().rules().dated_holds;
-        Ok(hold.terms.expiry < if is_dated { block.date() } else { block.timestamp })
+        Ok(if is_dated { block.date() } else { block.timestamp })
     }
 
     /// As [`Self::now`], before a hold's expiry is chosen, which no outbox corrects. It fails unless f+1

@@ -1,5 +1,6 @@
 //! No validator can hide a used key from an outbox, and no head leaves it without its search.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -25,6 +26,8 @@ struct Log {
     keys: TestNetwork,
     earlier: usize,
     records: Arc<Mutex<Vec<LogRecord>>>,
+    /// No validator gives a page that ends among these entries.
+    withheld: Arc<Mutex<Range<u64>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,7 +48,8 @@ fn key(name: u64) -> Reference {
 impl Log {
     /// Its payments have these ages.
     fn new(earlier: usize, ages: impl IntoIterator<Item = Duration>) -> Self {
-        let log = Self { keys: TestNetwork::new(4), earlier, records: Arc::default() };
+        let (records, withheld) = Default::default();
+        let log = Self { keys: TestNetwork::new(4), earlier, records, withheld };
         (0..).zip(ages).for_each(|(name, age)| log.pay(name, age));
         log
     }
@@ -84,7 +88,8 @@ impl Log {
         let (all, end) = (self.entries(self.block(None).0), query.end as usize);
         let start = end.saturating_sub(PAGE_ENTRIES).max(query.from as usize);
         let mut entries = all[start..end].to_vec();
-        match lie {
+        let is_withheld = self.withheld.lock().unwrap().contains(&query.end);
+        match if is_withheld { Lie::EmptyPage } else { lie } {
             Lie::OtherKey => entries[0].0[0] ^= 1,
             Lie::EntryLeftOut => _ = entries.pop(),
             Lie::EmptyPage => {
@@ -300,4 +305,17 @@ async fn a_cancellation_reads_beyond_the_horizon_and_the_folder_keeps_what_it_fi
     let name = format!("books/{}-{}.told", log.keys.committee.network(), wallets[0]);
     let told = std::fs::read_to_string(folder.path().join(name)).unwrap();
     assert!(told.contains(&format!("{} {}", key(0), answer.id())));
+}
+
+#[tokio::test]
+async fn a_first_reading_that_has_failed_goes_on_where_it_was() {
+    let (log, folder) = (twelve_days(), tempfile::tempdir().unwrap());
+    let book = Outbox::new(log.client(Lie::None).await, folder.path()).book(log.keys.wallet(0));
+    *log.withheld.lock().unwrap() = 0..4;
+    assert!(book.catch_up().await.is_err());
+    *log.withheld.lock().unwrap() = 7..13;
+    let is_read = book.catch_up().await.is_ok();
+    tidewater_testkit::expect_failure("listed-18", "it reads the newest pages again", || {
+        assert!(is_read, "it reads the newest pages again");
+    });
 }

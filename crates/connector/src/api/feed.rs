@@ -108,21 +108,27 @@ async fn watch(
     State(feed): State<FeedState>,
     body: Result<Json<Wallets>, JsonRejection>,
 ) -> Result<Json<Progress>, Problem> {
-    let Json(Wallets { wallets, from, acknowledge }) = body?;
+    // Many notes may take longer than a caller waits, and its repeat must not begin them anew.
+    tokio::spawn(carry_out(feed, body?.0)).await.expect("it is never cancelled")
+}
+
+async fn carry_out(
+    feed: FeedState,
+    Wallets { wallets, from, acknowledge }: Wallets,
+) -> Result<Json<Progress>, Problem> {
     let from = from.map(Position);
-    let again = from.map(|_| wallets.iter().copied().collect());
-    if let Some(from) = from {
-        feed.watchlist.unbook(&wallets, from).await?;
-    }
     let since = match wallets.is_empty() {
         true => feed.watchlist.watch(&[], from).await?,
-        false => feed.watchlist.watch_with_note(wallets, from, &feed.payer).await?,
+        false => feed.watchlist.watch_with_note(wallets.clone(), from, &feed.payer).await?,
     };
-    if let Some(wallets) = again {
-        feed.watchlist.prove(wallets, since, &feed.payer).await?;
+    if from.is_some() {
+        feed.watchlist.prove(wallets.iter().copied().collect(), since, &feed.payer).await?;
     }
     if let Some(position) = acknowledge {
         feed.watchlist.acknowledge(Position(position), &feed.payer).await?;
+    }
+    if let Some(from) = from {
+        feed.watchlist.unbook(&wallets, from).await?;
     }
     Ok(Json(since.into()))
 }
@@ -215,6 +221,11 @@ async fn check_complete(feed: &FeedState) -> Result<(), Problem> {
         return Err(unavailable(
             why.unwrap_or("it is taking up the wallets of its options".into()),
         ));
+    }
+    if feed.watchlist.may_have_old_gaps().await? {
+        let why = "it is comparing what an earlier release has filed with the ledger, once; its log \
+            says if that fails";
+        return Err(unavailable(why.into()));
     }
     Ok(())
 }

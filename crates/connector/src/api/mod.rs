@@ -2,6 +2,7 @@
 
 mod balances;
 mod corridor;
+mod draining;
 mod feed;
 mod holds;
 mod key;
@@ -25,6 +26,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 
+pub(crate) use self::draining::Gate;
 pub(crate) use self::feed::FeedState;
 use crate::calls::CallError;
 use crate::{Failure, FeedError, Payer, Status};

@@ -4,6 +4,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::{Value, json};
 use tidewater_protocol::{Action, Timestamp, Transfer, WalletId};
+use tokio::sync::SemaphorePermit;
+use tokio::time::timeout;
 
 use super::asking::PATIENCE;
 use super::proposal::{Proposal, SignedProposal, is_signed};
@@ -22,6 +24,12 @@ pub(crate) enum Unanswered {
     Invalid(String),
     /// The cause is this firm's own business, and is only logged.
     Unavailable(String),
+}
+
+/// No firm's calls may use up the bank's webhook, or the connections to it.
+async fn room_for(caller: &Firm) -> Result<Option<SemaphorePermit<'_>>, Unanswered> {
+    let busy = |_| Unanswered::Unavailable(format!("{} has too many calls open", caller.bic.0));
+    timeout(PATIENCE / 2, caller.proposals.acquire()).await.map(Result::ok).map_err(busy)
 }
 
 impl Payer {
@@ -53,6 +61,7 @@ impl Payer {
         }
         let own = directory.named(&proposal.to).map_err(Stranger)?.wallet;
         let keys = self.wallets.get(&own).ok_or(Stranger("this is another firm's URL".into()))?;
+        let _room = room_for(caller).await?;
 
         let (mut question, mut order) = (json!({ "from": proposal.from, "to": proposal.to }), None);
         let sealed = proposal.sealed.as_ref();

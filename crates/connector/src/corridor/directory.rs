@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use super::proposal::{Signed, is_signed};
 use crate::outgoing::is_loopback;
 
-/// The most calls to one firm that are under way. At 0.1 s for each, that allows 5,000 a second.
+/// The most calls to one firm, and from one, that are under way. At 0.1 s for each, that allows 5,000 a second.
 const MAX_CALLS: usize = 512;
 
 /// A business identifier code (ISO 9362). One of 8 characters is completed with `XXX`.
@@ -46,6 +46,9 @@ pub struct Firm {
     pub(crate) keys: Vec<PublicKey>,
     #[serde(skip, default = "room_for_calls")]
     pub(crate) calls: Arc<Semaphore>,
+    /// Its calls to this connector.
+    #[serde(skip, default = "room_for_calls")]
+    pub(crate) proposals: Arc<Semaphore>,
 }
 
 fn room_for_calls() -> Arc<Semaphore> {

@@ -44,9 +44,15 @@ CREATE TABLE IF NOT EXISTS booked (
     PRIMARY KEY (wallet, since, dated)
 );
 
--- An earlier release has filed the positions before this one.
+-- An earlier release has filed the positions before this one. It is 0 once all those have been compared.
 ALTER TABLE feed ADD COLUMN upgraded_at BIGINT NOT NULL DEFAULT 0;
 UPDATE feed SET upgraded_at = next_position;
--- The connector's own wallets whose statements have been compared with what that release has filed.
+-- The wallets whose statements have been compared with what that release has filed.
 CREATE TABLE IF NOT EXISTS compared (wallet TEXT PRIMARY KEY);
 DELETE FROM compared;
+
+-- Each wallet's last time under `--unwatch`. It accounts for the ledger's notes up to `dated`.
+CREATE TABLE IF NOT EXISTS absences (wallet TEXT PRIMARY KEY, dated BIGINT NOT NULL, is_open BIGINT NOT NULL);
+DELETE FROM absences;
+-- The `losses` for which the feed has made its notes again.
+ALTER TABLE feed ADD COLUMN noted_losses BIGINT NOT NULL DEFAULT 0;

@@ -62,6 +62,10 @@ impl Store {
         for &(_, step) in due {
             raw_sql(step).execute(&mut *change).await?;
         }
+        if due.iter().any(|it| it.0 == BOOKS_STEP) {
+            // No release before that step could leave a wallet out.
+            raw_sql("UPDATE feed SET upgraded_at = 0").execute(&mut *change).await?;
+        }
         if found.is_none() {
             query("INSERT INTO feed (only_row, network, next_position) VALUES (1, $1, $2)")
                 .bind(network.to_string())

@@ -1,5 +1,6 @@
 //! A validator's care for logs, signals and open files, for other programs that run on.
 
+use std::pin::{Pin, pin};
 use std::process;
 use std::sync::Arc;
 
@@ -27,11 +28,11 @@ impl Drop for Warnings {
     }
 }
 
-/// Runs `work`, which must be safe to end at any moment, on a runtime of its own. It gives `None` after
-/// SIGTERM or SIGINT, and takes over the process's logging. After an error the process must end.
+/// Runs `work` on a runtime of its own, and takes over the process's logging. It is given a future that
+/// ends with SIGTERM or SIGINT, and must then end soon. After an error the process must end.
 pub fn run_service<T, E: From<NodeError>>(
-    work: impl Future<Output = Result<T, E>>,
-) -> Result<Option<T>, E> {
+    work: impl AsyncFnOnce(Pin<&mut dyn Future<Output = ()>>) -> Result<T, E>,
+) -> Result<T, E> {
     let has_come = note_signals().map_err(NodeError::System)?;
     let warnings = Warnings::show()?;
     limit_the_stop(has_come.clone(), warnings.0.clone(), |it| it).map_err(NodeError::System)?;
@@ -39,10 +40,7 @@ pub fn run_service<T, E: From<NodeError>>(
     let runtime = tokio::runtime::Runtime::new().map_err(NodeError::System)?;
     let ending = runtime.block_on(async {
         let mut signals = Signals::catch(has_come).map_err(NodeError::System)?;
-        tokio::select! {
-            ending = work => ending.map(Some),
-            () = signals.next() => Ok(None),
-        }
+        work(pin!(signals.next())).await
     });
     drop((runtime, warnings));
     ending.inspect_err(|_| end_soon(|| process::exit(1)))

@@ -85,7 +85,7 @@ async fn start(key: WalletKey, exchange: Arc<Exchange>, port: TcpListener) {
             releases_holds: false,
             keep: None,
         }
-        .run(port),
+        .run(port, std::future::pending()),
     );
 }
 

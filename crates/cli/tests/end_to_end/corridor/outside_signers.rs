@@ -9,7 +9,7 @@ impl Corridor {
         self.restart(firm, "");
     }
 
-    fn wrap_key(&self, name: &str, before: &str) {
+    pub(super) fn wrap_key(&self, name: &str, before: &str) {
         let file: Value = serde_json::from_str(&self.folder.read(name)).unwrap();
         let pkcs8 = format!("302e020100300506032b657004220420{}", file["seed"].as_str().unwrap());
         self.folder.write("firm.der", hex::decode(pkcs8).unwrap());
@@ -95,7 +95,5 @@ fn a_batch_of_remittances_is_not_dated_ahead_of_the_group_wallets_signer() {
         corridor.folder.write("open", "");
         dated
     });
-    tidewater_testkit::expect_failure("sluice-5", "they pile up before the signer", || {
-        assert!(dated < 10, "they pile up before the signer");
-    });
+    assert!(dated < 10, "they pile up before the signer");
 }
