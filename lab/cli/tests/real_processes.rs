@@ -201,7 +201,8 @@ fn claims_are_paid_after_a_handover() {
     lab.write("faults.toml", "[[fault]]\nkind = 'amend-rules'\nwho = [0]\nat_s = 1");
     let report = lab.bench("--validators 4 --rate 100 --seconds 40 --books 1 --faults faults.toml");
     assert_eq!(report.faults[0].took_effect, Some(true), "{report}");
-    assert!(report.rejected < report.acked * 3 / 4, "{report}");
+    let signed_early: u64 = report.timeline[..=20].iter().map(|second| second.offered).sum();
+    assert!(report.acked == report.offered && report.rejected <= signed_early, "{report}");
 }
 
 #[test]

@@ -233,11 +233,17 @@ fn a_member_that_does_not_vote_is_shown_as_slow_by_its_peers_and_each_release_is
     wait_for_votes(3, |ratio| ratio < 0.5);
     let status = testnet.ask(0, async |it| it.status().await).unwrap();
     assert!(status.votes_in_time[&ValidatorIndex(3)] < 50, "{status:?}");
-    wait_until("the console says so", || {
-        let overview = testnet.admin(0, "/console/overview").1;
-        let overview: serde_json::Value = serde_json::from_str(&overview).unwrap();
-        // It is slow at first, and lagging once its last vote is 3 s old.
-        let row = &overview["validators"][3];
-        row["health"] != "healthy" && row["votes_in_time"].as_u64().is_some_and(|it| it < 50)
-    });
+    let wait_for_health = |health: &str| {
+        wait_until("the console says so", || {
+            let overview = testnet.admin(0, "/console/overview").1;
+            let overview: serde_json::Value = serde_json::from_str(&overview).unwrap();
+            let row = &overview["validators"][3];
+            row["health"] == health && row["votes_in_time"].as_u64().is_some_and(|it| it < 50)
+        });
+    };
+    wait_for_votes(3, |ratio| ratio < 0.1);
+    wait_for_health("lagging");
+    // An idle network needs far longer to make up for the missed votes than the signer to return.
+    let _signer = start_signer();
+    wait_for_health("slow");
 }
