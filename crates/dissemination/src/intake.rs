@@ -23,7 +23,9 @@ const DRIFT_PER_PERIOD: Duration = Duration::from_millis(1);
 
 pub(crate) struct Intake {
     authors: Vec<Account>,
-    waiting: FairQueue<ValidatorIndex, BatchDigest>,
+    /// Each with what it counts as in its author's window. Here it takes a full batch's room and
+    /// turn at most, since only its check shows whether one entry weighs what its header says.
+    waiting: FairQueue<ValidatorIndex, (BatchDigest, u64)>,
     /// What each author may have waiting, however much the others have.
     own_room_bytes: u64,
     checking_bytes: u64,
@@ -46,6 +48,8 @@ struct Account {
     /// Batches dated before this do not count towards the cap by date.
     connected_at: Timestamp,
     banned_until: Uptime,
+    /// What its waiting batches count as in its window.
+    waiting_bytes: u64,
     /// When its last push came, and how long that had waited on its way.
     last_push: (Uptime, Duration),
     /// The least age at which a push has come. It holds the difference between our clocks.
@@ -64,6 +68,7 @@ impl Intake {
             last_date: never,
             connected_at: never,
             banned_until: Uptime(0),
+            waiting_bytes: 0,
             last_push: Default::default(),
             least_age: Duration::MAX,
             ping_age: Duration::ZERO,
@@ -173,17 +178,24 @@ impl Intake {
 
     /// Queues a batch for which there is room.
     pub fn admit(&mut self, step: &Step, digest: BatchDigest, header: &BatchHeader) {
-        self.authors[header.author.as_usize()].rate.spend(step.now, &step.limits, header);
-        self.waiting.push(step.now, header.author, digest, counted_batch_bytes(header));
+        let (account, counted_bytes) =
+            (&mut self.authors[header.author.as_usize()], counted_batch_bytes(header));
+        account.rate.spend(step.now, &step.limits, header);
+        account.waiting_bytes += counted_bytes;
+        let room_bytes = counted_bytes.min(step.limits.max_batch_bytes);
+        self.waiting.push(step.now, header.author, (digest, counted_bytes), room_bytes);
     }
 
     /// Frees the room of a batch that needs no check any more.
-    pub fn withdraw(&mut self, author: ValidatorIndex, digest: &BatchDigest) {
-        self.waiting.remove(author, digest);
+    pub fn withdraw(&mut self, header: &BatchHeader, digest: BatchDigest) {
+        let counted_bytes = counted_batch_bytes(header);
+        if self.waiting.remove(header.author, &(digest, counted_bytes)) {
+            self.authors[header.author.as_usize()].waiting_bytes -= counted_bytes;
+        }
     }
 
     pub fn waiting_bytes_of(&self, author: ValidatorIndex) -> u64 {
-        self.waiting.bytes_of(author)
+        self.authors[author.as_usize()].waiting_bytes
     }
 
     /// The batch to check next, if the workers can take another. An author that has had its whole
@@ -195,7 +207,7 @@ impl Intake {
         uncommitted_bytes: impl Fn(ValidatorIndex) -> u64,
     ) -> Option<BatchDigest> {
         let is_covered = |author| {
-            let waiting_bytes = self.waiting.bytes_of(author);
+            let waiting_bytes = self.waiting_bytes_of(author);
             // A wiped author's window may be full of batches that it has forgotten.
             let is_overdue = self.waiting.wait_of(author, step.now) > step.limits.horizon;
             uncommitted_bytes(author).saturating_sub(waiting_bytes) < window_bytes
@@ -208,7 +220,10 @@ impl Intake {
             return None;
         }
         self.blocked_since.take_if(|_| author.is_none());
-        self.waiting.pop_within(u64::MAX, |source| Some(source) == author)
+        let author = author?;
+        let (digest, counted_bytes) = self.waiting.pop_within(u64::MAX, |it| it == author)?;
+        self.authors[author.as_usize()].waiting_bytes -= counted_bytes;
+        Some(digest)
     }
 
     /// Since when a batch that is not held back has waited for the end of its check.
@@ -226,3 +241,6 @@ impl Intake {
         self.started_at.pop_front();
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -149,20 +149,21 @@ impl<Source: Copy + Ord, Item> FairQueue<Source, Item> {
         Some(entry.item)
     }
 
-    /// Throws an item away, if it is here. That uses up no turn.
-    pub fn remove(&mut self, source: Source, item: &Item)
+    /// Throws an item away, and says whether it was here. That uses up no turn.
+    pub fn remove(&mut self, source: Source, item: &Item) -> bool
     where
         Item: PartialEq,
     {
-        let Some(line) = self.lines.get_mut(&source) else { return };
+        let Some(line) = self.lines.get_mut(&source) else { return false };
         let place = line.entries.iter().position(|entry| entry.item == *item);
-        let Some(entry) = place.and_then(|place| line.entries.remove(place)) else { return };
+        let Some(entry) = place.and_then(|place| line.entries.remove(place)) else { return false };
         line.bytes -= entry.bytes;
         self.bytes -= entry.bytes;
         if line.entries.is_empty() {
             self.lines.remove(&source);
             self.turns.retain(|&(_, it)| it != source);
         }
+        true
     }
 
     /// Takes the item whose turn it is among the eligible, unless it is larger than `limit_bytes`.
