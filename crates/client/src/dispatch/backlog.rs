@@ -1,7 +1,8 @@
 //! The transfers that wait here because no endpoint has room (F6).
 //!
 //! They leave in the order of their deadlines, which is oldest first when all are given the same
-//! time, and new ones queue behind them. In an overload the order is reversed.
+//! time, and new ones queue behind them. In an overload the order is reversed. A backlog that lasts
+//! would otherwise send each transfer at its last moment, and half of those would be too late.
 
 use std::collections::BTreeSet;
 use std::collections::btree_set::Range;
@@ -38,7 +39,27 @@ impl Backlog {
 
     /// Those that could still be in time. A latency over the margin was a stall, and foretells nothing.
     pub fn hopeful(&self, latency: Duration, now: Instant) -> Range<'_, DueTransfer> {
-        self.entries.range((now + (latency * 5 / 4).min(MARGIN), TransferId([0; 32]))..)
+        self.due_from(now + (latency * 5 / 4).min(MARGIN))
+    }
+
+    /// The next to leave. Those that have little time to spare go last, unless the backlog is new.
+    pub fn next(
+        &self,
+        is_overloaded: bool,
+        latency: Duration,
+        now: Instant,
+    ) -> Option<DueTransfer> {
+        let mut hopeful = self.hopeful(latency, now);
+        let next = match self.has_lasted() {
+            _ if is_overloaded => hopeful.next_back(),
+            true => self.due_from(now + 2 * latency).next().or(hopeful.next_back()),
+            false => hopeful.next(),
+        };
+        next.copied()
+    }
+
+    fn due_from(&self, deadline: Instant) -> Range<'_, DueTransfer> {
+        self.entries.range((deadline, TransferId([0; 32]))..)
     }
 
     /// Takes a transfer whose deadline has passed.

@@ -86,10 +86,10 @@ impl Balancer {
         (self.honest_count, self.run) = (honest_count(former.len(), max_faulty), None);
     }
 
-    /// Whether `enough` endpoints say "busy", and one of them is at work for us all the same.
-    pub fn is_full(&self, enough: usize, now: Instant) -> bool {
+    /// Whether `enough` endpoints say "busy", and one of them has earned a receipt in this `round` all the same.
+    pub fn is_full(&self, enough: usize, round: Duration, now: Instant) -> bool {
         let mut busy = self.records.iter().filter(|it| it.is_busy(now) && !it.was_behind);
-        busy.clone().count() >= enough && busy.any(|it| it.is_proven(now))
+        busy.clone().count() >= enough && busy.any(|it| it.has_served_within(round, now))
     }
 
     /// How many times as long as it asks a busy endpoint is left alone. Those that take little share

@@ -116,6 +116,7 @@ pub struct Dispatcher<W> {
     probed_at: Instant,
     probes_due: usize,
     swept_at: Instant,
+    judged_at: Instant,
     refused_excess_at: Instant,
     next_serial: u64,
     /// What it has met with so far.
@@ -152,6 +153,7 @@ impl<W> Dispatcher<W> {
             probed_at: now,
             probes_due: 0,
             swept_at: now,
+            judged_at: now,
             refused_excess_at: now,
             next_serial: 0,
             counters: Counters::default(),
@@ -194,8 +196,10 @@ impl<W> Dispatcher<W> {
     /// To be called every [`TICK`].
     pub fn tick(&mut self, now: Instant) {
         self.watch(now);
-        if now - self.swept_at >= ROUND {
+        if now - self.judged_at >= self.timing.round {
             self.judge_load(now);
+        }
+        if now - self.swept_at >= ROUND {
             self.swept_at = now;
             self.sweep(now);
             self.make_last_calls(now);

@@ -53,11 +53,13 @@ impl Service {
 }
 
 impl<W> Dispatcher<W> {
-    /// Ends a round. That is longer than a second only if the client was idle, or held up itself.
+    /// Ends a round. That is longer than its time only if the client was idle, or held up itself.
     pub(super) fn judge_load(&mut self, now: Instant) {
         let has_backlog = !self.backlog.entries.is_empty();
-        let is_full = self.balancer.is_full(self.one_honest(), now);
-        let (service, rounds) = (&mut self.service, (now - self.swept_at).div_duration_f64(ROUND));
+        let round = self.timing.round;
+        let is_full = self.balancer.is_full(self.one_honest(), round, now);
+        let time = now - std::mem::replace(&mut self.judged_at, now);
+        let (service, rounds) = (&mut self.service, time.div_duration_f64(round));
         let [handed_in, receipts] = [&mut service.handed_in, &mut service.receipts]
             .map(|count| f64::from(std::mem::take(count)) / rounds);
         if !has_backlog {

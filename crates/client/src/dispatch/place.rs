@@ -40,9 +40,8 @@ impl<W> Dispatcher<W> {
             self.expire(id, now);
         }
         loop {
-            let mut hopeful = self.backlog.hopeful(self.timing.usual_latency(), now).copied();
-            let next =
-                if self.service.is_overloaded() { hopeful.next_back() } else { hopeful.next() };
+            let latency = self.timing.usual_latency();
+            let next = self.backlog.next(self.service.is_overloaded(), latency, now);
             let Some(sent) = next.filter(|(_, id)| self.try_to_send(*id, now)) else { return };
             self.backlog.entries.remove(&sent);
         }

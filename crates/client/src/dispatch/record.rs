@@ -30,7 +30,7 @@ pub(super) struct Record {
     pub is_stuck: bool,
     /// Whether its latest refusal was "behind".
     pub was_behind: bool,
-    proven_until: Instant,
+    served_at: Option<Instant>,
     busy_until: Instant,
     /// Before this it gets only what no other has room for.
     ejected_until: Instant,
@@ -49,7 +49,7 @@ impl Record {
             backoff_until: now,
             is_stuck: false,
             was_behind: false,
-            proven_until: now,
+            served_at: None,
             busy_until: now,
             ejected_until: now,
             ejection: Duration::ZERO,
@@ -64,7 +64,11 @@ impl Record {
 
     /// Whether it has just earned a receipt.
     pub fn is_proven(&self, now: Instant) -> bool {
-        now < self.proven_until
+        self.has_served_within(ROUND, now)
+    }
+
+    pub fn has_served_within(&self, time: Duration, now: Instant) -> bool {
+        self.served_at.is_some_and(|at| now < at + time)
     }
 
     pub fn is_busy(&self, now: Instant) -> bool {
@@ -89,7 +93,7 @@ impl Record {
     /// It has earned a receipt for what it was sent at `sent_at`.
     pub fn served(&mut self, sent_at: Instant, now: Instant) {
         self.window.widen(sent_at, self.is_busy(now));
-        (self.proven_until, self.fruitless_since) = (now + ROUND, None);
+        (self.served_at, self.fruitless_since) = (Some(now), None);
     }
 
     /// It has refused a transfer for a reason of timing.

@@ -36,6 +36,8 @@ pub(super) struct Timing {
     pub long_timeout: Duration,
     /// What the intervals in genesis explain, however quick other transfers have been.
     for_intervals: Duration,
+    /// The time over which the load is judged (F16). Receipts come with blocks, so it holds one.
+    pub round: Duration,
     /// When the youngest transfer that has come back was first sent, and when it came.
     frontier: Option<(Instant, Instant)>,
     /// When the oldest attempt was made that has come back since the endpoints were last judged.
@@ -47,11 +49,13 @@ impl Timing {
         let for_intervals = timeout_for_intervals(parameters);
         let timeout = LONGEST_TIMEOUT.max(for_intervals);
         let (frontier, oldest_returned) = (None, None);
-        Self { timeout, long_timeout: timeout, for_intervals, frontier, oldest_returned }
+        let round = ROUND.max(parameters.block_interval());
+        Self { timeout, long_timeout: timeout, for_intervals, round, frontier, oldest_returned }
     }
 
     pub fn enter_epoch(&mut self, parameters: &Parameters) {
         self.for_intervals = timeout_for_intervals(parameters);
+        self.round = ROUND.max(parameters.block_interval());
     }
 
     pub fn settled(&mut self, first_sent_at: Instant, now: Instant) {

@@ -2,6 +2,7 @@
 //! transfers take 500 to 800 ms when all is well.
 
 mod backlog;
+mod crowds;
 mod fleet;
 mod handovers;
 mod health;

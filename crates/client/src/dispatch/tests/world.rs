@@ -71,6 +71,8 @@ pub struct World {
     pub latency_ms: Range<u64>,
     /// Nothing commits before this.
     pub stalled_until_ms: u64,
+    /// Commits come only at multiples of this.
+    pub block_interval_ms: u64,
     pub now_ms: u64,
     /// From handing a transfer in to its deadline.
     pub lifetime_ms: u64,
@@ -114,6 +116,7 @@ impl World {
             conduct: vec![Conduct::Honest; size],
             latency_ms: 500..800,
             stalled_until_ms: 0,
+            block_interval_ms: 1,
             now_ms: 0,
             lifetime_ms: LIFETIME_MS,
             home: 0,
@@ -333,7 +336,9 @@ impl World {
         fate.watchers.push(slot);
         if let Some(held_ms) = held_ms {
             let latency_ms = self.rng.random_range(self.latency_ms.clone());
-            self.after(held_ms + latency_ms, Event::Commit(id));
+            let at_ms =
+                (self.now_ms + held_ms + latency_ms).next_multiple_of(self.block_interval_ms);
+            self.after(at_ms - self.now_ms, Event::Commit(id));
         }
     }
 
