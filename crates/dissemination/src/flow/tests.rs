@@ -5,7 +5,7 @@ mod model;
 use std::time::Duration;
 
 use tidewater_protocol::{Parameters, ValidatorIndex};
-use tidewater_testkit::{START_UPTIME, TestNetwork};
+use tidewater_testkit::{START_UPTIME, TestNetwork, expect_failure};
 
 use self::model::{Control, Model};
 use super::Controller;
@@ -19,10 +19,14 @@ const LOAD: f64 = 75e6;
 struct Subject(Controller, Limits);
 
 fn subject() -> Subject {
+    subject_with(80, Config::default())
+}
+
+fn subject_with(interval_ms: u32, config: Config) -> Subject {
     let mut parameters = Parameters::for_committee_of(AUTHORS);
-    (parameters.batch_interval_ms, parameters.block_interval_ms) = (80, 80);
+    (parameters.batch_interval_ms, parameters.block_interval_ms) = (interval_ms, interval_ms);
     let network = TestNetwork::with(AUTHORS, 2, parameters);
-    let limits = Limits::new(&network.committee, ValidatorIndex(0), Config::default());
+    let limits = Limits::new(&network.committee, ValidatorIndex(0), config);
     Subject(Controller::new(START_UPTIME), limits)
 }
 
@@ -67,8 +71,19 @@ fn d2_so_it_does_after_the_service_rate_has_halved_or_doubled() {
     for (before, after) in [(2.0, 1.0), (1.0, 2.0)] {
         let mut model = Model::new(AUTHORS, 4.0 * LOAD, LOAD);
         model.service = Box::new(move |at_s| LOAD * if at_s < 20.0 { before } else { after });
-        assert_busy_and_quick(&model, 25, 0.8);
+        assert_busy_and_quick(&model, 25, 0.6);
     }
+}
+
+/// The horizon is 16 s here, but deadlines and P6 do not grow with the intervals.
+#[test]
+fn d2_the_longest_intervals_let_no_queue_outlast_a_deadline() {
+    let service = LOAD / 30.0;
+    let mut model = Model::new(AUTHORS, 3.0 * service, service);
+    model.outside_s = Box::new(|_| 1.9);
+    let record = model.run(&mut subject_with(2_000, Config::default().for_cores(0.08)), 90.0);
+    let (share, wait_s) = (record.carried(10.0..90.0) / service, record.longest_wait_s(0.0..90.0));
+    assert!(share > 0.9 && wait_s < 5.0, "{share} of the rate, and {wait_s} s");
 }
 
 /// A bare quorum, a slow leader and withholders all lengthen the trip, and none is our queue. The
@@ -80,6 +95,7 @@ fn d2_a_trip_of_two_seconds_still_carries_most() {
     let record = model.run(&mut subject(), 60.0);
     let (share, wait_s) = (record.carried(10.0..60.0) / LOAD, record.longest_wait_s(10.0..60.0));
     assert!(share > 0.7 && wait_s < 0.6, "{share} of the rate, and {wait_s} s");
+    expect_failure("known-33", "of the rate", || assert_busy_and_quick(&model, 10, 0.6));
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tidewater_protocol::Timestamp;
-use tidewater_testkit::expect_failure;
 
 use crate::cluster::{Cluster, Disk, ms};
 use crate::grants::{four, offer};
@@ -91,7 +90,5 @@ fn d22_a_laggard_catches_up_once_the_heavy_load_has_ended() {
     };
     let [light, idle] = [Load::Light, Load::None].map(lag_after);
     assert!(light < ms(5_000), "it lags by {light:?} under a light load");
-    expect_failure("squall-1", "in an idle network", || {
-        assert!(idle < ms(5_000), "it lags by {idle:?} in an idle network");
-    });
+    assert!(idle < ms(5_000), "it lags by {idle:?} in an idle network");
 }
