@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::connector::{Connector, TOKEN};
-use crate::feed::{network_that_can_accept_a_loss, pay, rewind, shell};
+use crate::feed::{network_that_can_accept_a_loss, pay, rewind, rewind_with, shell};
 use crate::harness::{ALICE, BOB, Folder, Localnet, curl, eventually};
 use crate::postgres::Postgres;
 use crate::taking_up::{
@@ -81,21 +81,32 @@ fn an_acknowledgement_after_a_loss_hides_no_credit_at_a_position_that_is_used_ag
 /// The feed's last sound bookmark is older than the credit, and the loss undoes the note that added Carol.
 #[test]
 fn a_rewind_to_before_a_wallet_was_added_files_none_of_its_acknowledged_credits() {
-    let folder = Folder::new();
-    let (localnet, lose) = network_that_can_accept_a_loss(&folder);
-    pay(&folder, BOB, "1");
-    wait_for(&with_bob(&folder), &["1.00"]);
-    pay(&folder, CAROL, "5");
-    pay(&folder, BOB, "2");
-    let localnet = back_up(&folder, localnet);
-    pay(&folder, BOB, "3");
-    let connector = with_carol(&folder, "");
-    acknowledge(&folder, &connector);
-    wait_for(&connector, &["1.00", "2.00", "3.00"]);
-    let _localnet = lose(localnet);
-    assert!(rewind(&folder, &connector) <= 2, "it does not pass the credit again");
-    pay(&folder, CAROL, "7");
-    wait_for(&connector, &["1.00", "2.00", "7.00"]);
+    let postgres = Postgres::start();
+    for database in [String::new(), format!("--database {}", postgres.url)] {
+        let folder = Folder::new();
+        let (localnet, lose) = network_that_can_accept_a_loss(&folder);
+        pay(&folder, BOB, "1");
+        wait_for(
+            &Connector::start(&folder, &format!("--from 1 --key {BOB} {database}")),
+            &["1.00"],
+        );
+        pay(&folder, CAROL, "5");
+        pay(&folder, BOB, "2");
+        let localnet = back_up(&folder, localnet);
+        pay(&folder, BOB, "3");
+        let connector = with_carol(&folder, &database);
+        acknowledge(&folder, &connector);
+        wait_for(&connector, &["1.00", "2.00", "3.00"]);
+        let _localnet = lose(localnet);
+        let position = rewind_with(&folder, &connector, &database);
+        assert!(position <= 2, "it does not pass the credit again");
+        pay(&folder, CAROL, "7");
+        wait_for(&connector, &["1.00", "2.00", "7.00"]);
+        drop(connector);
+        let connector = with_carol(&folder, &database);
+        pay(&folder, BOB, "8");
+        wait_for(&connector, &["1.00", "2.00", "7.00", "8.00"]);
+    }
 }
 
 #[test]

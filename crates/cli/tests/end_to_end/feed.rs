@@ -159,9 +159,14 @@ fn advice(connector: &Connector) -> Option<String> {
 
 /// Follows that advice, and gives the position.
 pub fn rewind(folder: &Folder, connector: &Connector) -> usize {
+    rewind_with(folder, connector, "")
+}
+
+pub fn rewind_with(folder: &Folder, connector: &Connector, options: &str) -> usize {
     eventually("it sees that the log is another", || advice(connector).is_some());
     assert_eq!(connector.call("movements", None).0, 503);
-    let command = format!("--json connect --api-token {TOKEN} {}", advice(connector).unwrap());
+    let command =
+        format!("--json connect --api-token {TOKEN} {options} {}", advice(connector).unwrap());
     folder.run(&command).json(0)["next_position"].as_u64().unwrap() as usize
 }
 
