@@ -4,12 +4,13 @@
 //! They are kept in the database and in the sidecar. One only ever gets shorter, so the two merge in any order.
 //! The ledger has a [note](crate::omission_notes) of each, for a feed that has lost both.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use sqlx::{AnyConnection, query};
 use tidewater_protocol::{Position, WalletId};
 
 use crate::database::InTime;
+use crate::halts::Stop;
 use crate::omission_notes::Kind;
 use crate::omissions::Omission;
 use crate::watched::{go_back, take_numbers};
@@ -37,13 +38,18 @@ impl Watchlist {
         Ok(all)
     }
 
-    /// Ends the halt for unproven wallets. What the surveys have found missing is then never filed.
-    pub(crate) async fn acknowledge_unproven(&self, payer: &Payer) -> Result<(), FeedError> {
-        let (wallets, missing) = (self.store.unproven().await?, self.store.missing().await?);
+    /// Ends this stop. What the surveys had found missing is then never filed, unless a `from` has asked for it.
+    pub(crate) async fn acknowledge_unproven(
+        &self,
+        Stop { wallets, missing }: Stop,
+        payer: &Payer,
+    ) -> Result<(), FeedError> {
+        let names = HashSet::<_>::from_iter(missing.iter().map(Omission::name));
+        let mut missing = self.store.missing().await?;
+        missing.retain(|it| names.contains(&it.name()));
         let booked = self.cursor().await?.1.booked.clone();
         let new = missing.iter().copied().filter(|it| !booked.contains(it)).collect();
         self.make_notes(Kind::Booked, new, payer).await?;
-        let wallets = Vec::from_iter(wallets.into_iter().map(|it| it.0));
         let mut change = self.store.begin().await?;
         add(&mut change, &missing).await?;
         // What a survey has found meanwhile is not acknowledged.

@@ -1,11 +1,13 @@
 //! Stops a feed that may lack movements which only the bank can name, until the bank has answered.
 
+use itertools::Itertools;
 use sqlx::{query, query_as};
 use tidewater_client::Client;
-use tidewater_protocol::{Position, Timestamp, WalletId};
+use tidewater_protocol::{Digest, Position, Timestamp, WalletId};
 
 use crate::calls::Call;
 use crate::database::InTime;
+use crate::omissions::Omission;
 use crate::{FeedError, Payer, Store, Watchlist};
 
 /// Why the feed waits for the bank.
@@ -20,36 +22,52 @@ pub enum Halt {
     )]
     LostCall(Position),
     /// A wallet of the connector's own has moved before it was watched, or one was left out for a while, or an
-    /// earlier release did not note when it began to watch one.
+    /// earlier release did not note when it began to watch one. It has the [number](Stop::number) of this stop.
     #[error(
         "the feed may lack movements of the wallets that /v1/watched/unproven lists. Either one \
         has moved before it was added to --key or during --unwatch, or b1e7e849 has watched it, and may have run through an \
         accepted loss. Watch those again with a `from` before what is missing, such as their `missing_from`, \
         and take every reader back to that answer's \
-        `after`. If you need none of those movements, post `{{\"wallets\": [], \"acknowledge\": 0}}` to /v1/watched"
+        `after`. If you need none of those movements, post `{{\"wallets\": [], \"acknowledge\": {0}}}` to /v1/watched"
     )]
-    Unproven,
+    Unproven(u64),
+}
+
+/// What the feed is halted for as [`Halt::Unproven`].
+pub(crate) struct Stop {
+    pub wallets: Vec<WalletId>,
+    pub missing: Vec<Omission>,
+}
+
+impl Stop {
+    /// An acknowledgement names it, so that none covers what the bank has not been asked about. It is 0 if no
+    /// survey has found anything. A double holds it exactly.
+    fn number(&self) -> u64 {
+        let rows = self.missing.iter().map(Omission::row).sorted();
+        let text = rows.map(|it| format!("{} {} {} {}", it.0, it.1, it.2, it.3)).join(" ");
+        let hash = Digest::sha256(text.as_bytes()).0;
+        let hash = u64::from_be_bytes(*hash.first_chunk().expect("it has 32 bytes"));
+        if self.missing.is_empty() { 0 } else { hash >> 12 }
+    }
 }
 
 impl Watchlist {
-    /// Ends the halt that has named this position, if there is one. That makes up for every lost call so
-    /// far that watched from there or later.
+    /// Ends the halt that has named this number, if there is one. For a lost call that is a position, and makes
+    /// up for every such call so far that watched from there or later. `stop` is from when the call began.
     pub(crate) async fn acknowledge(
         &self,
-        position: Position,
+        number: u64,
+        stop: Stop,
         payer: &Payer,
     ) -> Result<(), FeedError> {
-        // A repeat waits for the first call. It must not answer a halt that has come after that.
-        let Ok(_turn) = self.acknowledging.try_lock() else {
-            drop(self.acknowledging.lock().await);
-            return self.store.check_halt().await;
-        };
+        // A repeat waits for the first call's notes.
+        let _turn = self.acknowledging.lock().await;
         match self.store.check_halt().await {
-            Err(FeedError::Halted(Halt::LostCall(it))) if it == position => {
-                self.store.acknowledge_lost_calls(position, &payer.client).await
+            Err(FeedError::Halted(Halt::LostCall(it))) if it.0 == number => {
+                self.store.acknowledge_lost_calls(it, &payer.client).await
             }
-            Err(FeedError::Halted(Halt::Unproven)) if position.0 == 0 => {
-                self.acknowledge_unproven(payer).await
+            Err(FeedError::Halted(Halt::Unproven(_))) if stop.number() == number => {
+                self.acknowledge_unproven(stop, payer).await
             }
             other => other,
         }
@@ -67,9 +85,14 @@ impl Store {
         let row: (Option<i64>, Option<String>) = select.fetch_one(&self.readers).in_time().await?;
         match row {
             (Some(it), _) => Err(Halt::LostCall(Position(it.cast_unsigned())).into()),
-            (None, Some(_)) => Err(Halt::Unproven.into()),
+            (None, Some(_)) => Err(Halt::Unproven(self.stop().await?.number()).into()),
             (None, None) => Ok(()),
         }
+    }
+
+    pub(crate) async fn stop(&self) -> sqlx::Result<Stop> {
+        let wallets = self.unproven().await?.into_iter().map(|it| it.0).collect();
+        Ok(Stop { wallets, missing: self.missing().await? })
     }
 
     pub(crate) async fn halt_for(&self, Call { id, since }: Call) -> sqlx::Result<()> {

@@ -19,7 +19,12 @@ const FILES: &str = "connector.db* localnet/watched-*";
 #[track_caller]
 fn acknowledge(folder: &Folder, connector: &Connector) -> u64 {
     let complete_from = wait_for_a_stop_for_carol(folder, connector);
-    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 200);
+    assert_eq!(
+        connector
+            .call("watched", Some(json!({ "wallets": [], "acknowledge": connector.stop_number() })))
+            .0,
+        200
+    );
     complete_from
 }
 
@@ -48,7 +53,10 @@ fn credits_up_to(connector: &Connector, last: &str) -> Vec<String> {
         Vec::from_iter(all.map(|it| it["amount"].as_str().unwrap().to_owned()))
     };
     eventually("the feed has the last credit", || {
-        connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 })));
+        connector.call(
+            "watched",
+            Some(json!({ "wallets": [], "acknowledge": connector.stop_number() })),
+        );
         credits().last().is_some_and(|it| it == last)
     });
     credits()
@@ -375,7 +383,7 @@ fn an_acknowledgement_goes_on_after_its_caller_has_given_up() {
     let connector =
         Connector::start(&folder, &format!("--key slow.key --key {CAROL} --group-key slow.key"));
     wait_for_a_stop_for_carol(&folder, &connector);
-    let body = json!({ "wallets": [], "acknowledge": 0 }).to_string();
+    let body = json!({ "wallets": [], "acknowledge": connector.stop_number() }).to_string();
     let options = ["--oauth2-bearer", TOKEN, "-H", "content-type: application/json", "-m", "2"];
     eventually("it is being signed", || {
         assert_eq!(curl(&format!("{}/v1/watched", connector.url), &options, Some(&body)).0, 0);
@@ -383,4 +391,25 @@ fn an_acknowledgement_goes_on_after_its_caller_has_given_up() {
     });
     folder.write("go", "");
     connector.wait_for_status(200);
+}
+
+#[test]
+fn the_late_repeat_of_an_acknowledgement_ends_no_later_stop() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with(PRIVATE);
+    leave_a_credit_out(&folder);
+    let connector = with_carol(&folder, "");
+    wait_for_a_stop_for_carol(&folder, &connector);
+    let first = json!({ "wallets": [], "acknowledge": connector.stop_number() });
+    for _ in 0..2 {
+        assert_eq!(connector.call("watched", Some(first.clone())).0, 200);
+    }
+    drop(connector);
+    pay(&folder, CAROL, "7");
+    pay(&folder, BOB, "2");
+    wait_for(&without_carol(&folder, ""), &["1.00", "2.00"]);
+    let connector = with_carol(&folder, "");
+    wait_for_a_stop_for_carol(&folder, &connector);
+    assert_eq!(connector.call("watched", Some(first)).0, 503);
+    wait_for_a_stop_for_carol(&folder, &connector);
 }

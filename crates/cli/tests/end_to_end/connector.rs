@@ -81,6 +81,14 @@ impl Connector {
         curl(&format!("{}/v1/{path}", self.url), &options, Some(&body.to_string()))
     }
 
+    /// The number that its stop asks for, or 0.
+    pub fn stop_number(&self) -> u64 {
+        let answer = self.call("status", None).1;
+        let advice =
+            answer["message"].as_str().and_then(|it| it.split_once(r#"[], "acknowledge": "#));
+        advice.map_or(0, |it| it.1.split('}').next().unwrap().parse().unwrap())
+    }
+
     pub fn movements(&self, query: &str) -> Vec<Value> {
         self.call(&format!("movements?{query}"), None).1["movements"].as_array().unwrap().clone()
     }
@@ -175,7 +183,12 @@ fn pays_each_reference_once(folder: &Folder, database: &str, copies: usize) {
     }
     let connector = start(database);
     // Alice had paid before she was added, and only Bob's movements count here.
-    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 200);
+    assert_eq!(
+        connector
+            .call("watched", Some(json!({ "wallets": [], "acknowledge": connector.stop_number() })))
+            .0,
+        200
+    );
     let mut answers = Value::Null;
     eventually("each is applied", || {
         answers = connector.call("payments/batch", Some(batch(amounts.len()))).1;

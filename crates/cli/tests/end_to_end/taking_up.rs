@@ -71,7 +71,12 @@ fn the_banks_word_that_it_needs_no_earlier_movement_lasts() {
     after_a_credit_to(&folder, CAROL, "");
     let connector = with_carol(&folder, "");
     wait_for_a_stop(&connector, "watched/unproven");
-    assert_eq!(connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 }))).0, 200);
+    assert_eq!(
+        connector
+            .call("watched", Some(json!({ "wallets": [], "acknowledge": connector.stop_number() })))
+            .0,
+        200
+    );
     drop(connector);
     pay(&folder, CAROL, "7");
     wait_for(&with_carol(&folder, ""), &["1.00", "7.00"]);
@@ -227,7 +232,7 @@ fn a_second_rewind_for_a_loss_files_nothing_from_before_a_later_wallet_was_added
     let connector = with_carol(&folder, "");
     let acknowledge = |connector: &Connector| {
         wait_for_a_stop_for_carol(&folder, connector);
-        let body = json!({ "wallets": [], "acknowledge": 0 });
+        let body = json!({ "wallets": [], "acknowledge": connector.stop_number() });
         assert_eq!(connector.call("watched", Some(body)).0, 200);
     };
     acknowledge(&connector);
@@ -252,7 +257,10 @@ pub fn acknowledge_and_rewind(
 ) -> Vec<String> {
     let credits = || connector.call("movements", None).1["movements"].as_array().cloned();
     eventually("the feed has the last credit", || {
-        connector.call("watched", Some(json!({ "wallets": [], "acknowledge": 0 })));
+        connector.call(
+            "watched",
+            Some(json!({ "wallets": [], "acknowledge": connector.stop_number() })),
+        );
         let status = connector.call("status", None).1.to_string();
         if let Some(advice) = status.split('`').find(|it| it.starts_with("--rewind-to")) {
             folder.run(&format!("connect --api-token {TOKEN} {options} {advice}"));
@@ -420,7 +428,7 @@ fn an_acknowledged_gap_is_never_filed() {
     let folder = Folder::new();
     let _localnet = folder.localnet_with("--private --validators 1");
     let connector = back_after_a_gap(&folder, "true");
-    let body = json!({ "wallets": [folder.wallet(BOB).id()], "from": 1, "acknowledge": 0 });
+    let body = json!({ "wallets": [folder.wallet(BOB).id()], "from": 1, "acknowledge": connector.stop_number() });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
     pay(&folder, BOB, "2");
     wait_for(&connector, &["1.00", "2.00"]);
@@ -469,7 +477,7 @@ fn an_acknowledgement_leaves_out_nothing_that_its_call_asks_for() {
     pay(&folder, CAROL, "7");
     let connector = with_carol(&folder, "");
     wait_for_a_stop(&connector, "watched/unproven");
-    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 3, "acknowledge": 0 });
+    let body = json!({ "wallets": [folder.wallet(CAROL).id()], "from": 3, "acknowledge": connector.stop_number() });
     assert_eq!(connector.call("watched", Some(body)).0, 200);
     wait_for(&connector, &["1.00", "7.00"]);
 }

@@ -55,7 +55,7 @@ struct Wallets {
     /// there too. Readers go back with the answer's `after`.
     #[schema(nullable = false)]
     from: Option<u64>,
-    /// The position that a stopped feed has named. It says that you have watched all your wallets again,
+    /// The number that a stopped feed has named. It says that you have watched all your wallets again,
     /// or need nothing that the feed may lack.
     #[schema(nullable = false)]
     acknowledge: Option<u64>,
@@ -116,7 +116,7 @@ async fn carry_out(
     feed: FeedState,
     Wallets { wallets, from, acknowledge }: Wallets,
 ) -> Result<Json<Progress>, Problem> {
-    let from = from.map(Position);
+    let (from, stop) = (from.map(Position), feed.store.stop().await?);
     let since = match wallets.is_empty() {
         true => feed.watchlist.watch(&[], from).await?,
         false => feed.watchlist.watch_with_note(wallets.clone(), from, &feed.payer).await?,
@@ -124,8 +124,8 @@ async fn carry_out(
     if from.is_some() {
         feed.watchlist.prove(wallets.iter().copied().collect(), since, &feed.payer).await?;
     }
-    if let Some(position) = acknowledge {
-        feed.watchlist.acknowledge(Position(position), &feed.payer).await?;
+    if let Some(number) = acknowledge {
+        feed.watchlist.acknowledge(number, stop, &feed.payer).await?;
     }
     if let Some(from) = from {
         feed.watchlist.unbook(&wallets, from).await?;
