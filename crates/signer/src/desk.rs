@@ -54,9 +54,8 @@ impl Desk {
         if self.network.is_some_and(|own| own != network) {
             return Err(io::Error::other("the genesis.json in its folder is of another network"));
         }
-        let is_for_mark = |it: &Request| matches!(it, Request::Enter(_) | Request::Status);
         let mut replies = Vec::new();
-        for run in requests.chunk_by(|one, next| is_for_mark(one) && is_for_mark(next)) {
+        for run in requests.chunk_by(|one, next| one.is_for_mark() && next.is_for_mark()) {
             let key = self.keys.read().voting_key(caller);
             match (&run[0], key) {
                 (Request::Status | Request::Enter(_), key) => {

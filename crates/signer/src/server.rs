@@ -7,16 +7,17 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::BytesMut;
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tidewater_links::{Line, LineEnd};
 use tidewater_protocol::{LinkKey, NetworkId};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
 
 use crate::files::blame;
 use crate::wire::{PURPOSE, put_frame, read_frame, take_frame};
-use crate::{Desk, Reply};
+use crate::{Desk, Reply, Request};
 
 /// Where a signer that lets the system choose its port leaves its address.
 const ADDRESS_FILE: &str = "signer.address";
@@ -24,6 +25,9 @@ const ADDRESS_FILE: &str = "signer.address";
 const MAX_LINES_PER_CALLER: usize = 32;
 /// The most requests that are answered together. The first of them waits for the last.
 const MAX_GROUP: usize = 16;
+/// The same for those that share a sync of the mark: more than a validator has pledges under way. If
+/// one sync served fewer, a slow disk would build a backlog of many syncs.
+const MAX_SYNCED_GROUP: usize = 512;
 
 /// A running signer. Dropping it blocks until it has stopped and let go of its files.
 pub struct Server {
@@ -126,12 +130,7 @@ async fn serve(desk: &Desk, caller: LinkKey, mut line: Line) -> io::Result<()> {
     let mut received = BytesMut::new();
     let network = read_frame(&mut line, &mut received).await?;
     loop {
-        let mut requests = vec![read_frame(&mut line, &mut received).await?];
-        while requests.len() < MAX_GROUP
-            && let Some(request) = take_frame(&mut received)?
-        {
-            requests.push(request);
-        }
+        let requests = read_group(&mut line, &mut received).await?;
         let (answered, mut bytes) = (desk.answer(caller, network, &requests), Vec::new());
         match &answered {
             Ok(replies) => replies.iter().for_each(|reply| put_frame(reply, &mut bytes)),
@@ -143,5 +142,46 @@ async fn serve(desk: &Desk, caller: LinkKey, mut line: Line) -> io::Result<()> {
         line.write_all(&bytes).await?;
         line.flush().await?;
         answered?;
+    }
+}
+
+/// Waits for one request, and adds those that have come with it.
+async fn read_group(
+    line: &mut (impl AsyncRead + Unpin),
+    received: &mut BytesMut,
+) -> io::Result<Vec<Request>> {
+    let mut requests: Vec<Request> = vec![read_frame(line, received).await?];
+    loop {
+        let next = if requests.last().is_some_and(Request::is_for_mark) {
+            let read = (requests.len() < MAX_SYNCED_GROUP).then(|| read_frame(line, received));
+            read.and_then(FutureExt::now_or_never).transpose()?
+        } else if requests.len() < MAX_GROUP {
+            take_frame(received)?
+        } else {
+            None
+        };
+        match next {
+            Some(request) => requests.push(request),
+            None => return Ok(requests),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn one_sync_serves_all_that_has_queued_behind_the_last() {
+        for (request, expected) in [(Request::Status, 400), (Request::Sign(Vec::new()), MAX_GROUP)]
+        {
+            let (mut caller, mut line) = tokio::io::duplex(1 << 16);
+            let mut bytes = Vec::new();
+            (0..400).for_each(|_| put_frame(&request, &mut bytes));
+            // Some have been read while the others were on their way.
+            let mut received = BytesMut::from(&bytes[..bytes.len() / 400 * MAX_GROUP]);
+            caller.write_all(&bytes[received.len()..]).await.unwrap();
+            assert_eq!(read_group(&mut line, &mut received).await.unwrap().len(), expected);
+        }
     }
 }

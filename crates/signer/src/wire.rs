@@ -82,6 +82,13 @@ pub struct Status {
     pub voters: Vec<LinkKey>,
 }
 
+impl Request {
+    /// Whether its answer waits for the mark's sync.
+    pub(crate) fn is_for_mark(&self) -> bool {
+        matches!(self, Self::Enter(_) | Self::Status)
+    }
+}
+
 impl Reply {
     /// The mark that it shows.
     pub fn into_mark(self) -> io::Result<Mark> {
