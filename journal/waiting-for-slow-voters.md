@@ -42,6 +42,9 @@ Every transfer had its receipt in all of the later runs. No round failed but the
 Among 31 starved hosts at 150,000 a second with a third down, one survivor's disk stalled for 1 s, and then for 3 s. Before, the second stall cost a round, 20 hosts called themselves behind, and 4.5 s after it waits still reached 6.3 s. Now no round fails and none is behind.
 With syncs that are 0.6 s late for 10 s, commits go on with either build, but only half of the load is carried. That is the windows' doing, and not the election's.
 
+**Under attack nothing changed.** We ran the same fresh seeds before and after: 960 among ten, of `stall`, `stall-closely`, `mislead-one`, `spoil-elections`, `strand-one`, `hurry-one` and `decoy`, and 60 of `post-date`. The longest gaps had the same median, p90, p99 and maximum in each.
+With the new rules alone we also ran 760 seeds of attacks among 4, 10 and 31, `backoff` and `restart-loop`. No gap reached 5 s. `leaders-stretch-patience` misses its limit in 10 of 100 seeds among seven, with either build.
+
 ## Wrong guesses
 
 - **We first sent all of our open votes again after each long timeout.** That looked free. But the member that is waited for may be short of CPU, and it has to read them. With a swamped survivor among 13, the p99 of three seeds rose from 2.4, 2.9 and 4.4 s to 6.6, 10.1 and 7.9 s, and a test caught it.

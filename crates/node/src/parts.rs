@@ -44,6 +44,7 @@ pub(crate) struct Parts {
     pub(crate) current_as_of: watch::Sender<Uptime>,
     /// The same for a block that only others have executed.
     pub(crate) covered_as_of: watch::Sender<Option<Cover>>,
+    pub(crate) patience: Mutex<crate::clients::present::Patience>,
     pub(crate) clock: Arc<Clock>,
     pub(crate) mailboxes: Arc<Mailboxes>,
     pub(crate) metrics: Arc<Metrics>,

@@ -3,5 +3,5 @@
 pub(crate) mod admission;
 pub(crate) mod backend;
 pub(crate) mod history;
-mod present;
+pub(crate) mod present;
 pub(crate) mod queries;

@@ -146,6 +146,7 @@ impl<'a> Start<'a> {
             api_certificate: ports.api.certificate(),
             current_as_of: watch::Sender::default(),
             covered_as_of: watch::Sender::default(),
+            patience: Mutex::default(),
             clock,
             mailboxes,
             metrics,

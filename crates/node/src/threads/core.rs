@@ -358,10 +358,17 @@ impl<'a> Core<'a> {
                 self.publish_at = Uptime(0);
             }
             Event::Current(as_of) => {
+                // A laggard's poll has ended long before it is executed.
+                if self.parts.covered_as_of.borrow().is_none_or(|it| it.as_of < as_of) {
+                    self.on_poll(as_of);
+                }
                 self.parts.current_as_of.send_replace(as_of);
                 self.parts.admission.on_current(as_of, self.seat.committee.epoch());
             }
-            Event::Covered(cover) => _ = self.parts.covered_as_of.send_replace(Some(*cover)),
+            Event::Covered(cover) => {
+                self.on_poll(cover.as_of);
+                self.parts.covered_as_of.send_replace(Some(*cover));
+            }
             Event::ReviewWanted(ticket) => self.parts.queries.reader.want_review(ticket),
             Event::Evidence(evidence) => self.parts.evidence.add(*evidence),
             Event::Flood(peer, time) => {
@@ -371,6 +378,10 @@ impl<'a> Core<'a> {
             Event::Stale(header) => peers::withdraw(self.parts, &header),
             Event::Proposed(_) => {}
         }
+    }
+
+    fn on_poll(&self, began_at: Uptime) {
+        self.parts.patience.lock().on_poll(self.parts.clock.now().uptime.since(began_at));
     }
 
     fn on_committed(&self, block: &Block) {
