@@ -40,6 +40,8 @@ struct Link {
     /// When the receiver's bucket for batches will be full again.
     refilled_at_us: u64,
     muted_until: Timestamp,
+    /// When it has been dialled again, after a start at either end.
+    up_at: Timestamp,
     /// When the batches that a mute has held up will have been read.
     read_until: Timestamp,
     /// The batches that have reached the receiver's host, and that its process has not read.
@@ -175,6 +177,17 @@ impl Network {
     /// The receiver reads batches at the rate that these parameters allow.
     pub fn set_batch_rate(&mut self, receiver: ValidatorIndex, parameters: &Parameters) {
         self.batch_rates[receiver.as_usize()] = BatchRate::new(parameters);
+    }
+
+    /// Whatever the two send each other before `at` is dropped, as by a closed outbox.
+    pub fn link_at(&mut self, one: ValidatorIndex, other: ValidatorIndex, at: Timestamp) {
+        for (from, to) in [(one, other), (other, one)] {
+            self.links[from.as_usize() * self.size + to.as_usize()].up_at = at;
+        }
+    }
+
+    pub fn up_at(&self, from: ValidatorIndex, to: ValidatorIndex) -> Timestamp {
+        self.links[from.as_usize() * self.size + to.as_usize()].up_at
     }
 
     /// The receiver reads no more batches from the sender before `until`.

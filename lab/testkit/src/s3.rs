@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::claim_ports;
 
@@ -66,7 +66,9 @@ impl S3Server {
         let command = format!("kill -{signal} {}", self.id());
         assert!(Command::new("sh").args(["-c", &command]).status().unwrap().success());
         // Each thread stops only when it next runs, and on a busy machine another can answer before.
+        let deadline = Instant::now() + Duration::from_secs(60);
         while signal == "STOP" && self.has_running_thread() {
+            assert!(Instant::now() < deadline, "the server has not stopped");
             std::thread::yield_now();
         }
     }

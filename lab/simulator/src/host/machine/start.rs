@@ -16,6 +16,7 @@ const LINKING_US: f64 = 1e5;
 #[derive(Default)]
 pub struct Start {
     is_unlinked: bool,
+    loaders: Range<usize>,
     /// How many threads are still loading the ledger.
     loading: usize,
     /// The costs of the blocks that wait for them.
@@ -26,12 +27,18 @@ pub struct Start {
 
 impl Start {
     pub fn new(cpu: &mut Cpu<Next>, loaders: Range<usize>, restored: &Restored) -> Self {
-        cpu.charge(Thread::Core.index(), costs::OPEN_US);
-        for thread in loaders.clone() {
-            cpu.push(thread, costs::LOAD_US / loaders.len() as f64, Next::Loaded);
+        cpu.push(Thread::Core.index(), costs::OPEN_US, Next::Opened);
+        let newest = restored.newest.iter().flat_map(|commit| &commit.blocks);
+        let last = restored.blocks().chain(newest).last();
+        let stored = last.map(|block| block.height()).unwrap_or_default();
+        let (loading, executions_us) = (loaders.len(), Vec::new());
+        Self { is_unlinked: true, loaders, loading, executions_us, stored }
+    }
+
+    pub fn on_opened(&self, cpu: &mut Cpu<Next>) {
+        for thread in self.loaders.clone() {
+            cpu.push(thread, costs::LOAD_US / self.loaders.len() as f64, Next::Loaded);
         }
-        let stored = restored.blocks().last().map(|block| block.height()).unwrap_or_default();
-        Self { is_unlinked: true, loading: loaders.len(), executions_us: Vec::new(), stored }
     }
 
     /// What it costs to read a block's batches back, if they are from before the start.
