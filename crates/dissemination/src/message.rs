@@ -40,7 +40,7 @@ pub enum Message {
 }
 
 /// One validator's window for one author (D4).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Grant {
     /// The last block that the sender has committed.
     pub height: Height,
@@ -48,23 +48,29 @@ pub struct Grant {
     pub window_bytes: u64,
     /// Whether the sender is short of CPU just now (D24).
     pub is_strained: bool,
+    /// Whether the sender cannot read its pushes in time, and would rather fetch them later (D25).
+    pub declines_pushes: bool,
 }
 
-/// On the wire, the top bit of a grant's height says that its sender is strained. A release that
-/// knows no such flag never sets it, and takes it to mean that the sender is not behind.
+/// On the wire, the flags are the top bits of a grant's height. A release that knows no flags never
+/// sets them, and takes them to mean that the sender is not behind.
 const STRAINED: u64 = 1 << 63;
+const DECLINES_PUSHES: u64 = 1 << 62;
+const FLAGS: u64 = STRAINED | DECLINES_PUSHES;
 
 impl BorshSerialize for Grant {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flag = if self.is_strained { STRAINED } else { 0 };
-        (self.height.0 & !STRAINED | flag, self.window_bytes).serialize(writer)
+        let flags = (STRAINED * u64::from(self.is_strained))
+            | (DECLINES_PUSHES * u64::from(self.declines_pushes));
+        (self.height.0 & !FLAGS | flags, self.window_bytes).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Grant {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (word, window_bytes) = <(u64, u64)>::deserialize_reader(reader)?;
-        Ok(Self { height: Height(word & !STRAINED), window_bytes, is_strained: word >= STRAINED })
+        let (is_strained, declines_pushes) = (word & STRAINED != 0, word & DECLINES_PUSHES != 0);
+        Ok(Self { height: Height(word & !FLAGS), window_bytes, is_strained, declines_pushes })
     }
 }
 

@@ -60,12 +60,23 @@ fn d13_a_survivor_whose_fetches_time_out_in_its_own_queue_does_not_fetch_its_pas
     assert!(copies < Some(2.0) && p99_s < 8.0, "{copies:?} copies, with a p99 of {p99_s} s");
 }
 
+/// The p99 from the crash on, if the survivor was too starved to read even the votes until then.
+fn p99_after_swamping_s(seed: u64) -> f64 {
+    let scenario = Situation::named("needed-swamped").unwrap().weighted_scenario(22, seed, 256);
+    let run = simulate(&starved_further(scenario, [55, 85], 17.0), None);
+    run.wait_s(0.99, run.sent_in(14.0..17.0))
+}
+
+#[test]
+fn d25_a_swamped_survivor_has_no_long_queue_of_pushes_when_it_is_needed() {
+    let p99_s = p99_after_swamping_s(0);
+    assert!(p99_s < 5.0, "payments waited for {p99_s} s");
+}
+
 #[test]
 fn what_has_queued_for_a_swamped_survivor_holds_no_payment_up_for_long() {
-    let scenario = Situation::named("needed-swamped").unwrap().weighted_scenario(22, 0, 256);
-    let run = simulate(&starved_further(scenario, [55, 85], 17.0), None);
-    let p99_s = run.wait_s(0.99, run.sent_in(14.0..17.0));
+    let long_s = (0..6).map(p99_after_swamping_s).find(|&it| it >= 3.0);
     expect_failure("swamped-1", "payments waited", || {
-        assert!(p99_s < 3.0, "payments waited for {p99_s} s");
+        assert_eq!(long_s, None, "payments waited for so long");
     });
 }

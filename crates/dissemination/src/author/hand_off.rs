@@ -131,8 +131,10 @@ impl HandOff {
 
     /// A transfer that is handed to an author waits as long as that author's batches do.
     pub fn on_proposed(&mut self, step: &Step, header: &BatchHeader) {
-        let is_late = step.clocks.ledger.since(header.not_before) > step.limits.late_after();
-        if let Some(author) = step.limits.author_of(header) {
+        let age = step.clocks.ledger.since(header.not_before);
+        let is_late = age > step.limits.late_after();
+        // One from before its author's outage says nothing of the next.
+        if let Some(author) = step.limits.author_of(header).filter(|_| age < FIRST_REST) {
             let helper = &mut self.helpers[author.as_usize()];
             helper.late_until = if is_late { step.now + FIRST_REST } else { step.now };
         }

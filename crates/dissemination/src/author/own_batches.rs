@@ -32,6 +32,8 @@ pub(crate) struct OwnBatch {
     is_proposed: bool,
     /// Each of these peers may claim one more copy.
     offered_to: SignerSet,
+    /// The peers that it was not pushed to, because they had asked for that (D25).
+    withheld_from: SignerSet,
 }
 
 /// A batch for the next bundle.
@@ -58,7 +60,9 @@ impl OwnBatches {
         self.remove(&digest);
         self.waiting.insert((sealed_at, digest));
         self.unordered_count += 1;
-        let own = OwnBatch { batch, ids, waits_since: sealed_at, is_proposed: false, offered_to };
+        let (waits_since, withheld_from) = (sealed_at, SignerSet::default());
+        let own =
+            OwnBatch { batch, ids, waits_since, is_proposed: false, offered_to, withheld_from };
         self.batches.insert(digest, own);
     }
 
@@ -146,6 +150,22 @@ impl OwnBatches {
         if *may_at <= step.now {
             for own in unordered {
                 *may_at = step.now + step.limits.step();
+                step.send(peer, Message::Push(own.batch.clone()));
+            }
+        }
+    }
+
+    pub fn withheld(&mut self, digest: &BatchDigest, peers: &SignerSet) {
+        if let Some(own) = self.batches.get_mut(digest) {
+            own.withheld_from.clone_from(peers);
+        }
+    }
+
+    /// Pushes the unordered batches that a peer was spared, oldest first (D25).
+    pub fn push_withheld(&mut self, step: &mut Step, peer: ValidatorIndex) {
+        for (_, digest) in &self.waiting {
+            let own = self.batches.get_mut(digest).expect("what waits is ours");
+            if !own.is_proposed && own.withheld_from.remove(peer) {
                 step.send(peer, Message::Push(own.batch.clone()));
             }
         }

@@ -167,9 +167,20 @@ impl Fetcher {
         }
     }
 
-    /// Whether more peers owe overdue answers than could be faulty. Then the queue is probably our own.
-    pub fn is_jammed(&self) -> bool {
-        self.overdue.honest_bytes() > 0
+    /// Whether more peers owe overdue answers than could be faulty, and no fresh push gets through.
+    /// Then the queue is probably our own.
+    pub fn is_jammed(&self, step: &Step) -> bool {
+        self.overdue.honest_bytes() > 0 && !self.is_any_push_fresh(step)
+    }
+
+    /// See [`Pushes::is_any_fresh`].
+    pub fn is_any_push_fresh(&self, step: &Step) -> bool {
+        self.pushes.is_any_fresh(step)
+    }
+
+    /// Notes that we have asked for no pushes (D25), so that their absence says nothing of our queue.
+    pub fn expect_no_pushes(&mut self, step: &Step) {
+        self.pushes.expect_none(step);
     }
 
     /// See [`Pushes::are_stuck`].
@@ -231,7 +242,7 @@ impl Fetcher {
             if let Some(author) = step.limits.author_of(header) {
                 self.pushes.waited_in_vain(author);
                 if !want.is_backlog && presence.is_live(step.now, author) {
-                    self.pushes.missed(step.now, author);
+                    self.pushes.missed(step.now, author, header);
                 }
             }
         }

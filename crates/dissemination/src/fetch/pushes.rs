@@ -35,11 +35,13 @@ struct Author {
 
 pub(super) struct Pushes {
     authors: Vec<Author>,
+    /// Batches up to this date may have been withheld at our own wish (D25).
+    declined_until: Timestamp,
 }
 
 impl Pushes {
     pub fn new(committee_size: usize) -> Self {
-        Self { authors: vec![Author::default(); committee_size] }
+        Self { authors: vec![Author::default(); committee_size], declined_until: Timestamp(0) }
     }
 
     pub fn pushed(&mut self, now: Uptime, author: ValidatorIndex, reached: Timestamp) {
@@ -70,8 +72,19 @@ impl Pushes {
     }
 
     /// Notes that a live author's push of a fresh batch has not come.
-    pub fn missed(&mut self, now: Uptime, author: ValidatorIndex) {
-        self.authors[author.as_usize()].missed_at = Some(now);
+    pub fn missed(&mut self, now: Uptime, author: ValidatorIndex, header: &BatchHeader) {
+        if self.declined_until < header.not_before {
+            self.authors[author.as_usize()].missed_at = Some(now);
+        }
+    }
+
+    pub fn expect_none(&mut self, step: &Step) {
+        self.declined_until = step.clocks.ledger + step.limits.horizon;
+    }
+
+    /// Whether a batch that is under a horizon old has been pushed to us.
+    pub fn is_any_fresh(&self, step: &Step) -> bool {
+        self.authors.iter().any(|it| step.clocks.ledger < it.reached + step.limits.horizon)
     }
 
     /// Whether it has pushed us a batch that is dated no earlier than this one.

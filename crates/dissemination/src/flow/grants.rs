@@ -78,8 +78,15 @@ struct Executed {
 impl Grants {
     /// A peer that has not spoken yet is taken to grant what we do at the start.
     pub fn new(limits: &Limits, quorum: usize, window_bytes: u64) -> Self {
-        let newest =
-            vec![Grant { height: Height(0), window_bytes, is_strained: false }; limits.size];
+        let newest = vec![
+            Grant {
+                height: Height(0),
+                window_bytes,
+                is_strained: false,
+                declines_pushes: false
+            };
+            limits.size
+        ];
         let (executed, covered_bytes) = (VecDeque::new(), window_bytes);
         Self { newest, quorum, executed, executed_bytes: 0, window_bytes, covered_bytes }
     }

@@ -35,6 +35,7 @@ impl Dissemination {
         if step.now < self.chase_at() {
             return;
         }
+        self.spare_nobody(step);
         let oldest = self.author.batches.for_bundle(step);
         let silent = self.presence.silent();
         for batch in &oldest {

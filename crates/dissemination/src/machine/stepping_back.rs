@@ -21,8 +21,9 @@ impl Dissemination {
         self.limits.is_slow && self.limits.is_busy() && is_occupied
     }
 
-    pub(super) fn on_grant(&mut self, step: &Step, from: ValidatorIndex, grant: Grant) {
+    pub(super) fn on_grant(&mut self, step: &mut Step, from: ValidatorIndex, grant: Grant) {
         self.author.grants.insert(from, grant);
+        self.on_pushes_declined(step, from, grant.declines_pushes);
         if self.strain.set_flag(from, grant.is_strained) {
             self.review_slow_members(step.now);
         }
@@ -39,7 +40,9 @@ impl Dissemination {
 
     pub(super) fn review_slow_members(&mut self, now: Uptime) {
         let takes_part = self.presence.takes_part(now, &self.limits);
-        let slow = self.strain.stepping_back(takes_part, self.committee.max_faulty(), &self.limits);
+        let most = self.committee.max_faulty();
+        let mut slow = self.strain.stepping_back(takes_part, most, &self.limits);
+        self.sparing.add_to_slow(now, &mut slow, most);
         self.presence.slow = slow;
         self.limits.is_slow = self.presence.is_slow(self.limits.me);
         self.limits.slow_authors = self.presence.slow.len().min(self.limits.live_authors / 2);

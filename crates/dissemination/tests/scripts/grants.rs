@@ -43,7 +43,12 @@ fn grant(cluster: &mut Cluster, from: u16, window_bytes: u64) {
     cluster.deliver(
         from,
         0,
-        Message::Grant(Grant { height: Height(u64::MAX), window_bytes, is_strained: false }),
+        Message::Grant(Grant {
+            height: Height(u64::MAX),
+            window_bytes,
+            is_strained: false,
+            declines_pushes: false,
+        }),
     );
 }
 
@@ -273,8 +278,12 @@ fn d4_a_liars_grant_neither_stops_an_author_nor_opens_it_up() {
 fn d4_a_window_counts_from_the_height_that_its_granter_has_executed() {
     let mut cluster = four();
     cluster.lose(|sent| matches!(sent.message.kind(), "grant" | "hand-off"));
-    let behind =
-        Message::Grant(Grant { height: Height(0), window_bytes: 50_000, is_strained: false });
+    let behind = Message::Grant(Grant {
+        height: Height(0),
+        window_bytes: 50_000,
+        is_strained: false,
+        declines_pushes: false,
+    });
     (1..4).for_each(|from| cluster.deliver(from, 0, behind.clone()));
     offer(&mut cluster, &[0], 10);
     assert_eq!(cluster.nodes[0].log.len(), 100);

@@ -137,6 +137,18 @@ fn d16_an_author_whose_batches_are_ordered_late_is_given_no_parcel_unless_most_a
 }
 
 #[test]
+fn d16_a_batch_from_before_its_authors_outage_does_not_count_as_late() {
+    let mut cluster = Cluster::new(7);
+    let batches = [cluster.batch(4, 1)];
+    cluster.wait(ms(15_000));
+    cluster.connect_all();
+    let block = cluster.network.block(cluster.network.committee.root(), cluster.now, &batches);
+    cluster.input(0, |machine, now, out| machine.on_proposed(now, &block, out));
+    offer_load(&mut cluster, &[0], 1);
+    assert!(cluster.sent_of("hand-off").any(|sent| sent.to == 4));
+}
+
+#[test]
 fn d17_a_peer_that_has_just_fallen_silent_is_given_no_parcel() {
     let mut cluster = Cluster::new(7);
     cluster.connect_all();

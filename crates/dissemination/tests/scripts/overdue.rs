@@ -64,3 +64,16 @@ fn d22_a_jammed_member_that_is_outrun_asks_for_nothing_more_although_no_push_see
     cluster.wait(ms(8_000));
     assert!(take_asked(&mut cluster) > 0.0, "a committed batch is never given up");
 }
+
+/// Peers that have dropped its requests are no reason to stop fetching.
+#[test]
+fn d13_a_member_that_gets_fresh_pushes_is_not_jammed() {
+    let mut cluster = unanswered();
+    cluster.lag(9, ms(0), true);
+    for _ in 0..6 {
+        let batch = cluster.batch(0, 1);
+        cluster.deliver(0, 9, Message::Push(batch));
+        cluster.wait(ms(1_000));
+        assert!(!cluster.input(9, |machine, _, _| machine.gives_way()));
+    }
+}

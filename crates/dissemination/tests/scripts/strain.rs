@@ -32,7 +32,12 @@ fn slow_at(cluster: &Cluster, at: u16) -> Vec<u16> {
 }
 
 fn flag(cluster: &mut Cluster, from: u16, to: u16) {
-    let grant = Grant { height: Height(0), window_bytes: 1 << 20, is_strained: true };
+    let grant = Grant {
+        height: Height(0),
+        window_bytes: 1 << 20,
+        is_strained: true,
+        declines_pushes: false,
+    };
     cluster.deliver(from, to, Message::Grant(grant));
 }
 
@@ -112,7 +117,12 @@ fn d24_no_timer_runs_while_nobody_is_needed() {
 #[test]
 fn d24_a_grant_keeps_the_form_that_protocol_version_7_came_with() {
     for (word, is_strained) in [(7_u64, false), (7 | 1 << 63, true)] {
-        let grant = Grant { height: Height(7), window_bytes: u64::MAX, is_strained };
+        let grant = Grant {
+            height: Height(7),
+            window_bytes: u64::MAX,
+            is_strained,
+            declines_pushes: false,
+        };
         let bytes = codec::encode(&(word, u64::MAX));
         assert_eq!(codec::encode(&grant), bytes);
         assert_eq!(codec::decode::<Grant>(&bytes).unwrap(), grant);

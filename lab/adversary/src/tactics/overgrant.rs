@@ -19,8 +19,12 @@ impl Tactic for Overgrant {
     fn say(&mut self, liar: &mut Liar, outgoing: &mut Outgoing) {
         match &mut outgoing.message {
             Message::Dissemination(dissemination::Message::Grant(grant)) => {
-                *grant =
-                    Grant { height: Height(u64::MAX), window_bytes: u64::MAX, is_strained: false };
+                *grant = Grant {
+                    height: Height(u64::MAX),
+                    window_bytes: u64::MAX,
+                    is_strained: false,
+                    declines_pushes: false,
+                };
                 liar.count(KIND, "grants inflated");
             }
             Message::Ordering(Delay(delay_us)) => *delay_us = 0,
