@@ -42,4 +42,17 @@ The fault was another: `--declare-ready` declared after one run, however much ha
 `e14_a_validator_that_stands_aside_takes_no_batch_until_that_ends` and `e14_a_join_that_comes_no_closer_says_so_and_ends_once_its_peer_slows_down`.
 `a_member_declares_only_once_its_conversion_has_caught_up` tests the upgrade's rule with made-up times.
 
-**Open again,** for links of under about 40 Mbit/s. `e14_so_does_one_whose_link_carries_6_mbit_s` is marked.
+## Chain replies filled the link
+
+`e14_so_does_one_whose_link_carries_6_mbit_s` was marked. We had blamed the window of parts, and second copies of batches. **A trace showed neither.** For the first 14 s of 28, the link carried copies of the *chain*.
+A reply of commits is 1 MiB, and had 700 ms. So under 12 Mbit/s every reply timed out, and the next attempt asked three times as many peers, also those that still owed one. Each copy held a few newer blocks, which counted as news and began another round.
+
+**Fix (C4).** While a quorum votes without it, a member asks no peer that owes a reply, and nobody while more than f do. It gives a reply twice as long as the last one took. A debt lapses after 5 s. A member that may be needed asks as before.
+
+| among four, at 6 Mbit/s | seeds in which the join ended within 28 s |
+|---|---|
+| a timeout of 5 s, once the join has the link | 1 of 2. The copies are asked for before that |
+| no repeat of the same request | 3 of 4 |
+| **no request at all while over f owe** | 6 of 6 |
+
+**Tests.** That test, and `c4_a_member_that_can_be_spared_asks_for_no_more_copies_while_over_f_peers_owe_one`.

@@ -13,3 +13,5 @@ A test of [long lags](../a-lag-without-a-wall.md) from outside found it.
 With [snail-3](snail-3-a-change-of-keys-waits-without-a-bound.md) fixed too, the case that showed it has a longest gap of 5.1 s, where it had over 27 s.
 
 **Cost.** None beyond C13's: the newcomer waits for up to 20 s.
+
+**Since then** [a laggard signs a handover without executing](laggard-1-a-handover-waits-for-a-laggards-executor.md), so nobody holds a declaration back. That rule's test went with it.

@@ -22,3 +22,5 @@ The bound does not ask why a peer counts as a laggard. So it also covers one tha
 **Cost.** A laggard that needs over 20 s to catch up now costs a join, also for an amendment. That stopped payments for 5.1 s with four real validators and a tiny ledger, on a shared machine. A large ledger takes longer (laggard-1).
 
 **Left.** A laggard makes its own declarations only once it has caught up, so those still have no bound (laggard-3). During the hold, `governance status` names the new keys as what it waits for, and not the laggard.
+
+**Since then** [a laggard signs a handover without executing](laggard-1-a-handover-waits-for-a-laggards-executor.md). So the hold, the early join and the hold's own test are gone. The simulated case stays, and now allows no join and no gap of 3 s.

@@ -15,8 +15,8 @@ use tidewater_protocol::{
 };
 use tidewater_testkit::{START, START_UPTIME, TestNetwork};
 use tidewater_validator::{
-    CatchUpMessage, ClockMessage, ClockReport, Description, Ending, HandoverMessage,
-    HistoryMessage, HistoryReply, HistoryRequest, LossMessage, Manifest, Message, Notice, Progress,
+    CatchUpMessage, ClockMessage, ClockReport, Description, HandoverMessage, HistoryMessage,
+    HistoryReply, HistoryRequest, LossMessage, Manifest, Message, Notice, Progress,
     ReadIndexMessage, Release, ResultsMessage, SealMessage, UplinkMessage,
 };
 
@@ -77,6 +77,7 @@ impl Story {
                 height: Height(7),
                 window_bytes: 1 << 20,
                 is_strained: false,
+                declines_pushes: false,
             }),
         ];
         messages.map(Message::Dissemination).into()
@@ -203,11 +204,12 @@ impl Story {
             ResultsMessage::Progress(Progress {
                 height,
                 log_end: Position(2),
-                ending: Ending::Near,
+                is_change_pending: true,
             })
             .into(),
             HandoverMessage::Share(self.signed(handover).share.signature).into(),
             HandoverMessage::Declaration(declaration).into(),
+            HandoverMessage::Statement(vec![1, 2, 3]).into(),
             ReadIndexMessage::Request(START_UPTIME).into(),
             ReadIndexMessage::Reply(START_UPTIME, height).into(),
             Message::Clocks(ClockMessage::Question(ClockReport { ledger: START, wall: START })),

@@ -63,7 +63,7 @@ pub use participation::Hindrance;
 pub use prefix::{CheckedPrefix, PrefixCheck};
 pub use read_index::{Cover, ReadIndexMessage};
 pub use readiness::Readiness;
-pub use results::{CheckedResults, Ending, Progress, ResultsCheck, ResultsMessage};
+pub use results::{CheckedResults, Progress, ResultsCheck, ResultsMessage};
 pub use seals::{CheckedSeal, SealCheck, SealMessage};
 pub use signing::{Contact, Unsigned};
 pub use tidewater_dissemination::{ClientId, Config as DisseminationConfig, Room};

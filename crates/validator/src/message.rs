@@ -179,6 +179,7 @@ impl Message {
             Self::CatchUp(CatchUpMessage::Ancestors(_)) => "ancestors",
             Self::Handover(HandoverMessage::Share(_)) => "handover-share",
             Self::Handover(HandoverMessage::Declaration(_)) => "declaration",
+            Self::Handover(HandoverMessage::Statement(_)) => "handover-statement",
             Self::Clocks(ClockMessage::Question(_)) => "clocks-request",
             Self::Clocks(ClockMessage::Answer(_)) => "clocks",
             Self::Uplink(UplinkMessage::Probe(_)) => "probe",

@@ -28,8 +28,5 @@ fn e14_a_member_whose_link_has_little_to_spare_joins_at_the_full_load() {
 
 #[test]
 fn e14_so_does_one_whose_link_carries_6_mbit_s() {
-    let has_joined = joins_under_load(1_000);
-    tidewater_testkit::expect_failure("known-25", "has not ended", || {
-        assert!(has_joined, "the join has not ended");
-    });
+    assert!(joins_under_load(1_000), "the join has not ended");
 }

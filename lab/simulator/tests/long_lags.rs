@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tidewater_checker::Promise;
 use tidewater_protocol::AddedParameter;
 use tidewater_scenario::{FaultKind, FaultPlan, Workload};
 use tidewater_simulator::{Run, Scenario, simulate};
@@ -51,7 +50,7 @@ fn c2_a_needed_member_that_restarts_votes_before_it_has_executed_its_log() {
 }
 
 #[test]
-fn c13_a_change_of_keys_waits_for_a_needed_member_and_payments_do_not() {
+fn h1_a_change_of_keys_stops_no_payments_although_a_needed_member_lags() {
     let change = "[[fault]]\nkind = 'rotate-keys'\nwho = [1]\nat_s = 119";
     let run = sound(&lagging(120.0, 170.0, change));
     assert!(run.reached["longest lag in s"] > 90 && run.epochs == 2, "{:?}", run.reached);
@@ -59,7 +58,7 @@ fn c13_a_change_of_keys_waits_for_a_needed_member_and_payments_do_not() {
 }
 
 #[test]
-fn c13_so_does_an_amendment() {
+fn c13_an_amendment_waits_for_a_needed_member_and_payments_do_not() {
     let change = "[[fault]]\nkind = 'amend-rules'\nwho = [1]\nat_s = 119";
     let run = sound(&lagging(120.0, 170.0, change));
     assert!(run.reached["longest lag in s"] > 90 && run.epochs == 2, "{:?}", run.reached);
@@ -73,7 +72,32 @@ fn c13_a_change_of_keys_takes_effect_although_the_laggard_never_gains() {
     let mut scenario = lagging(55.0, 55.0, change);
     scenario.validator.join_lead = Duration::from_secs(60);
     let run = sound(&scenario);
-    assert_eq!((run.epochs, run.reached["joins from a checkpoint"]), (2, 1), "{:?}", run.reached);
+    assert_eq!((run.epochs, run.reached["joins from a checkpoint"]), (2, 0), "{:?}", run.reached);
+    assert!(run.longest_gap < Duration::from_secs(3), "{:?}", run.longest_gap);
+}
+
+/// Its past is too long for memory, so it enters each epoch with most of that on its disk.
+#[test]
+fn h1_a_needed_member_signs_one_handover_after_another_far_ahead_of_its_executor() {
+    let changes = "[[fault]]\nkind = 'rotate-keys'\nwho = [1]\nat_s = 60
+        [[fault]]\nkind = 'rotate-keys'\nwho = [2]\nat_s = 90";
+    let run = sound(&lagging(130.0, 150.0, changes));
+    assert!(run.reached["longest lag in s"] > 40 && run.epochs == 3, "{:?}", run.reached);
+    assert!(run.longest_gap < Duration::from_secs(4), "{:?}", run.longest_gap);
+}
+
+/// Member 2 is killed a little later in each run, and so in some between its last block and the handover.
+#[test]
+fn h1_a_laggard_signs_although_another_member_restarts_at_the_epochs_end() {
+    for at_s in [30.6, 30.8, 31.0, 31.2, 31.4] {
+        let faults = format!(
+            "[[fault]]\nkind = 'rotate-keys'\nwho = [1]\nat_s = 30
+            [[fault]]\nkind = 'crash'\nwho = [2]\nat_s = {at_s}\nfor_s = 1"
+        );
+        let run = sound(&lagging(60.0, 60.0, &faults));
+        assert_eq!(run.epochs, 2);
+        assert!(run.longest_gap < Duration::from_secs(8), "{:?} at {at_s}", run.longest_gap);
+    }
 }
 
 /// It makes its declaration only once it has caught up (H7).
@@ -86,18 +110,12 @@ fn c13_so_does_the_laggards_own() {
 
 /// The checkpoint is large for the laggard's link.
 #[test]
-fn p6_holds_while_a_handover_waits_for_a_join() {
+fn p6_holds_when_an_epoch_ends_while_a_needed_member_with_a_thin_link_lags() {
     let change = "[[fault]]\nkind = 'rotate-keys'\nwho = [1]\nat_s = 15";
     let mut scenario = lagging(70.0, 70.0, change).with_thin_link(LAGGARD, 100_000);
     scenario.workload = Workload::new(30.0, 70.0, 100_000, 0);
-    let run = simulate(&scenario, None);
-    assert!(
-        run.violations.iter().all(|it| it.promise == Promise::Recovery),
-        "{:?}",
-        run.violations
-    );
-    let gap_s = run.longest_gap.as_secs();
-    expect_failure("laggard-1", "no receipt", || assert!(gap_s < 10, "no receipt for {gap_s} s"));
+    let run = sound(&scenario);
+    assert!(run.epochs == 2 && run.longest_gap < Duration::from_secs(10), "{:?}", run.longest_gap);
 }
 
 #[test]
@@ -112,7 +130,7 @@ fn e14_a_laggard_joins_once_the_quorum_can_spare_it() {
 /// Those who keep up are just a quorum as the change is declared, and then one of them fails. To execute
 /// its way there would stop payments for 19 s, and break P6.
 #[test]
-fn c13_an_epoch_that_ends_all_the_same_stops_payments_only_for_a_join() {
+fn h1_an_epoch_that_ends_as_a_laggard_becomes_needed_stops_payments_only_briefly() {
     let faults = "
         [[fault]]\nkind = 'crash'\nwho = [10, 11, 12]\nat_s = 1
         [[fault]]\nkind = 'rotate-keys'\nwho = [1]\nat_s = 60
@@ -126,7 +144,7 @@ fn c13_an_epoch_that_ends_all_the_same_stops_payments_only_for_a_join() {
     scenario.validator.join_lead = Duration::from_secs(10);
     let run = sound(&scenario);
     assert!(run.reached["longest lag in s"] > 40 && run.epochs == 2, "{:?}", run.reached);
-    assert_eq!(run.reached["joins from a checkpoint"], 1);
+    assert!(run.longest_gap < Duration::from_secs(4), "{:?}", run.longest_gap);
 }
 
 /// Its log cannot be trimmed, since seals wait for the laggard.

@@ -12,7 +12,7 @@ use crate::{
     codec,
 };
 
-/// "I have executed and synced this block. It is the last of my epoch, and this comes next."
+/// "I have synced this block. It is the last of my epoch, and this comes next."
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Handover {

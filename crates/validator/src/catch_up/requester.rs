@@ -1,7 +1,8 @@
 //! Asking peers for commits, one attempt at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use tidewater_protocol::{
     Commit, Committee, Height, PeerPicker, Recipients, SignerSet, Uptime, ValidatorIndex, Verified,
@@ -10,8 +11,23 @@ use tidewater_protocol::{
 use super::{CatchUpMessage, ChainCheck, CheckedChain, MAX_DAMAGED, MAX_REPLY_COMMITS};
 use crate::{Action, Job, Write};
 
+/// The most that a reply gets. Its megabyte takes this long on a link of under 2 Mbit/s.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Debug)]
 pub(crate) struct Requester {
+    /// Whether a quorum votes without us. We can then afford to wait for a thin link, on which every
+    /// reply would time out, and each copy that is asked for would make the next one later (C4).
+    pub is_spare: bool,
+    most_faulty: usize,
+    /// Since when each peer has owed a reply.
+    owed_since: BTreeMap<ValidatorIndex, Uptime>,
+    /// Whether the last attempt was left out, since a reply seemed to be on its way.
+    is_waiting: bool,
+    /// What the last attempt asked for.
+    asked_from: Height,
+    /// How long the last reply with any news took.
+    took: Duration,
     picker: PeerPicker,
     /// The highest block that a quorum is proven to have voted for.
     target: Height,
@@ -39,6 +55,12 @@ impl Requester {
     pub fn new(committee: &Committee, me: ValidatorIndex) -> Self {
         let is_following = !committee.contains(me);
         Self {
+            is_spare: false,
+            most_faulty: committee.max_faulty(),
+            owed_since: BTreeMap::new(),
+            is_waiting: false,
+            asked_from: Height(0),
+            took: Duration::ZERO,
             picker: PeerPicker::new(committee.size(), me),
             target: Height(0),
             is_following,
@@ -86,18 +108,34 @@ impl Requester {
             return self.picker.narrow();
         };
         self.next_attempt = now + PeerPicker::TIMEOUT;
-        let peers = self.picker.next_attempt(now, |_| true);
+        self.owed_since.retain(|_, since| now < *since + LONGEST_TIMEOUT);
+        let newest = self.owed_since.values().max().copied().unwrap_or_default();
+        let is_early = self.asked_from == from && now < newest + 2 * self.took;
+        // If more peers owe a reply than can lie, one is on its way.
+        self.is_waiting = self.is_spare && (is_early || self.owed_since.len() > self.most_faulty);
+        if self.is_waiting {
+            return;
+        }
+        let is_free = |peer| !self.is_spare || !self.owed_since.contains_key(&peer);
+        let mut peers = self.picker.next_attempt(now, is_free);
+        if peers.iter().copied().any(is_free) {
+            peers.retain(|&peer| is_free(peer));
+        }
         self.asked.extend(peers.iter().copied());
+        self.asked_from = from;
+        peers.iter().for_each(|&peer| _ = self.owed_since.entry(peer).or_insert(now));
         actions.push(Action::send(Recipients::Some(peers), CatchUpMessage::Request(from)));
     }
 
     pub fn on_reply(
         &mut self,
+        now: Uptime,
         peer: ValidatorIndex,
         mut commits: Vec<Commit>,
         committed: Height,
         actions: &mut Vec<Action>,
     ) {
+        let asked_at = self.owed_since.remove(&peer);
         if !self.asked.remove(peer) || self.liars.contains(peer) || self.checking.contains(peer) {
             return;
         }
@@ -109,8 +147,11 @@ impl Requester {
             continues || self.damaged.iter().any(|height| heights(commit).contains(height))
         });
         if !commits.is_empty() {
+            self.took = asked_at.map_or(self.took, |at| now.since(at));
             self.checking.insert(peer);
             actions.push(Action::Run(Job::Chain(ChainCheck { peer, commits })));
+        } else if self.is_waiting {
+            self.next_attempt = self.next_attempt.min(now);
         }
     }
 

@@ -44,7 +44,7 @@ impl Script {
 
     /// Delivers a reply, and gives the height reached.
     fn hears(&mut self, peer: ValidatorIndex, commits: Vec<Commit>) -> u64 {
-        self.requester.on_reply(peer, commits, self.committed, &mut self.actions);
+        self.requester.on_reply(self.now, peer, commits, self.committed, &mut self.actions);
         if let Some(Action::Run(Job::Chain(check))) = self.actions.pop() {
             let checked = check.run(&self.network.committee);
             let news =
@@ -68,6 +68,19 @@ fn a_validator_asks_until_it_reaches_the_proven_height() {
     assert_ne!(first, second);
     assert_eq!(script.hears(second[0], script.commits[3..].to_vec()), 5);
     assert_eq!(script.asks(), None);
+}
+
+#[test]
+fn c4_a_member_that_can_be_spared_asks_for_no_more_copies_while_over_f_peers_owe_one() {
+    let asked = [false, true].map(|is_spare| {
+        let mut script = Script::new(0);
+        script.requester.is_spare = is_spare;
+        script.requester.on_behind(START_UPTIME, Height(5));
+        [(); 9].map(|()| script.asks().map_or(0, |(peers, _)| peers.len()))
+    });
+    assert_eq!(asked[0][..4], [1, 3, 9, 9]);
+    assert_eq!(asked[1][..8], [1, 3, 0, 0, 0, 0, 0, 0]);
+    assert!(asked[1][8] > 0, "the replies may have been lost");
 }
 
 /// CometBFT's ASA-2025-001: block sync believed the height that a peer claimed.

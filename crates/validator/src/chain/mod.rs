@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     BatchDigest, Block, BlockDigest, BlockHeader, Commit, CommitCertificate, Height, Timestamp,
-    Uptime, Verified,
+    Uptime, Verified, Vote,
 };
 
 pub(crate) use self::early::EarlyCommits;
@@ -93,7 +93,7 @@ pub(crate) struct Chain {
     unexecuted_weight: usize,
     most_unexecuted_weight: usize,
     /// Up to the newest block.
-    recent: VecDeque<BlockHeader>,
+    recent: VecDeque<(BlockHeader, Vote)>,
     /// How many at the front of `unexecuted` the executor has been given.
     executing: usize,
     tentative: TentativeBlocks,
@@ -153,10 +153,19 @@ impl Chain {
         self.most_unexecuted_weight = weight;
     }
 
-    /// At a start: the disk holds all blocks up to this one, and those not in memory are set aside.
-    pub fn skip_to(&mut self, newest: &Block) {
-        (self.committed, self.synced) = (Tip::of(newest), newest.height());
-        self.recent = VecDeque::from([*newest.header()]);
+    /// At a start: the disk holds all blocks up to these, and those not in memory are set aside.
+    pub fn skip_to(&mut self, newest: &[Arc<Block>]) {
+        let Some(last) = newest.last() else { return };
+        (self.committed, self.synced) = (Tip::of(last), last.height());
+        self.recent.clear();
+        newest.iter().for_each(|block| self.remember(block));
+    }
+
+    fn remember(&mut self, block: &Block) {
+        if self.recent.len() == RECENT_HEADERS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((*block.header(), block.vote()));
     }
 
     /// The newest block before the first that is set aside.
@@ -236,12 +245,18 @@ impl Chain {
 
     /// The header of a block that has lately been committed.
     pub fn recent_header(&self, height: Height) -> Option<BlockHeader> {
-        let place = height.0.checked_sub(self.recent.front()?.height.0)?;
-        self.recent.get(usize::try_from(place).ok()?).copied()
+        let place = height.0.checked_sub(self.recent.front()?.0.height.0)?;
+        self.recent.get(usize::try_from(place).ok()?).map(|it| it.0)
+    }
+
+    /// What a quorum has voted for in this block, if it is in memory or has lately been committed.
+    pub fn vote_for(&self, digest: BlockDigest) -> Option<Vote> {
+        let recent = self.recent.iter().map(|it| it.1).find(|it| it.block.digest == digest);
+        recent.or_else(|| self.find(digest).map(|it| it.vote()))
     }
 
     /// The block with this name, if it is the last executed one or a later one in memory.
-    pub fn find(&self, digest: BlockDigest) -> Option<&Arc<Block>> {
+    fn find(&self, digest: BlockDigest) -> Option<&Arc<Block>> {
         self.executed_block.iter().chain(self.unexecuted()).find(|it| it.digest() == digest)
     }
 
@@ -273,10 +288,7 @@ impl Chain {
         let stays = self.last_in_memory() == self.committed.height
             && self.unexecuted_weight < self.most_unexecuted_weight;
         self.committed = Tip::of(block);
-        if self.recent.len() == RECENT_HEADERS {
-            self.recent.pop_front();
-        }
-        self.recent.push_back(*block.header());
+        self.remember(block);
         let is_tentative = self.tentative.on_committed(block);
         if stays {
             self.keep(Unexecuted { is_tentative, ..Unexecuted::new(block.clone()) });

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_protocol::{
-    CertifiedHandover, Committee, Handover, Height, Recipients, Share, Signature, SignerSet, Tally,
-    Uptime, ValidatorIndex, Verified,
+    CertifiedHandover, Committee, Digest, Handover, Height, Recipients, Share, Signature,
+    SignerSet, Tally, Uptime, ValidatorIndex, Verified, codec,
 };
 
 use super::HandoverMessage;
@@ -37,8 +37,10 @@ pub(crate) struct Collector {
     committee: Arc<Committee>,
     me: ValidatorIndex,
     is_epoch_over: bool,
-    /// Known to a member once it has executed the epoch's last block.
+    /// Known to a member once it has executed the epoch's last block, or f+1 members have named it.
     handover: Option<Box<Handover>>,
+    /// The hash of the latest statement from each member.
+    statements: BTreeMap<ValidatorIndex, Digest>,
     /// The latest from each member, unchecked. Peers' may come long before we know the handover.
     signatures: BTreeMap<ValidatorIndex, Signature>,
     liars: SignerSet,
@@ -53,6 +55,7 @@ impl Collector {
             me,
             is_epoch_over: false,
             handover: None,
+            statements: BTreeMap::new(),
             signatures: BTreeMap::new(),
             liars: SignerSet::default(),
             is_being_checked: false,
@@ -68,7 +71,19 @@ impl Collector {
         }
     }
 
-    /// Whether we have executed our epoch's last block.
+    /// Gives the handover once f+1 members have stated the same one. An honest member has then
+    /// executed the last block, and we would find the same.
+    pub fn on_statement(&mut self, member: ValidatorIndex, bytes: &[u8]) -> Option<Box<Handover>> {
+        if self.is_epoch_over {
+            return None;
+        }
+        let hash = Digest::blake3(bytes);
+        self.statements.insert(member, hash);
+        let count = self.statements.values().filter(|&&it| it == hash).count();
+        (count >= self.committee.one_honest()).then(|| codec::decode(bytes).ok())?
+    }
+
+    /// Whether we know our epoch's last block.
     pub fn is_epoch_over(&self) -> bool {
         self.is_epoch_over
     }
@@ -84,12 +99,34 @@ impl Collector {
         actions.push(Action::send(Recipients::All, HandoverMessage::Share(own)));
     }
 
+    /// Tells members that lag what there is to sign, whenever our share is due (C13).
+    pub fn tell(
+        &self,
+        now: Uptime,
+        synced: Height,
+        laggards: impl FnOnce() -> SignerSet,
+        actions: &mut Vec<Action>,
+    ) {
+        if let Some(handover) = self.handover.as_deref().filter(|it| it.last.height <= synced)
+            && self.is_share_due(now)
+            && let laggards = Vec::from_iter(laggards().iter())
+            && !laggards.is_empty()
+        {
+            let statement = HandoverMessage::Statement(codec::encode(handover));
+            actions.push(Action::send(Recipients::Some(laggards), statement));
+        }
+    }
+
+    fn is_share_due(&self, now: Uptime) -> bool {
+        self.repeat_at == Uptime::NEVER || self.repeat_at <= now
+    }
+
     /// Signs once the last block is `synced`, so that the next committee can always fetch it.
     pub fn advance(&mut self, now: Uptime, synced: Height, actions: &mut Vec<Action>) {
         let Some(handover) = self.handover.as_deref().filter(|it| it.last.height <= synced) else {
             return;
         };
-        if self.repeat_at == Uptime::NEVER || self.repeat_at <= now {
+        if self.is_share_due(now) {
             self.repeat_at = now + REPEAT_INTERVAL;
             actions.push(match self.signatures.get(&self.me) {
                 Some(&own) => Action::send(Recipients::All, HandoverMessage::Share(own)),

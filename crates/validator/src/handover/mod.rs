@@ -1,8 +1,8 @@
 //! The end of an epoch (H1 to H9 in `docs/spec/epochs.md`).
 //!
 //! ```text
-//! last block executed and synced ─► share ─► a quorum's shares ─┐
-//!                                    a peer's verified handovers ┴► synced ─► EnterEpoch
+//! last block executed ─┬► synced ─► share ─► a quorum's shares ─┐
+//! f+1 members' word ───┘             a peer's verified handovers ┴► synced ─► EnterEpoch
 //! ```
 //!
 //! Until it holds a certified handover, a validator keeps the old epoch running: peers may need a
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    BatchHeader, Block, Height, Signature, Transfer, Uptime, ValidatorIndex, Verified,
+    BatchHeader, Block, Height, Signature, Transfer, Uptime, ValidatorIndex, Verified, codec,
 };
 
 pub(crate) use self::collector::Collector;
@@ -35,6 +35,9 @@ pub enum HandoverMessage {
     Share(Signature),
     /// I am a guest, and cannot make batches. Put this declaration of mine in one of yours.
     Declaration(Transfer),
+    /// You have said that you lag, so this is the encoded handover. It is decoded only once f+1 members
+    /// have sent the same. A release that does not know this message never says that it lags.
+    Statement(#[borsh(deserialize_with = "codec::read_list")] Vec<u8>),
 }
 
 /// What one epoch's validator leaves to the next. It ends with the process.
@@ -55,6 +58,8 @@ pub struct Carryover {
     pub(crate) drawn: crate::history::Drawn,
     /// The least lag since a join, and when it was reached.
     pub(crate) least_lag: Option<(Duration, Uptime)>,
+    /// Until when the quorum is taken to need its votes still (E14).
+    pub(crate) needed_until: Option<Uptime>,
     /// When leaders were lately deposed (L3).
     pub(crate) deposed_at: Vec<Uptime>,
     /// Who leads the next epoch's first round, if this process may vote in that (S13).

@@ -94,7 +94,7 @@ impl Script {
                 }
             }
             Action::Write(Write::Join(description)) => self.written.push(description),
-            Action::Send { message: Message::Seal(_), .. } if self.joiner.is_after_loss => {}
+            Action::Send { message: Message::Seal(_), .. } => {}
             other => panic!("unexpected {other:?}"),
         }
     }
@@ -174,10 +174,9 @@ fn f_vouchers_are_not_enough_however_often_they_say_it() {
 }
 
 #[test]
-fn s11_after_a_loss_one_voucher_is_enough_if_a_seal_names_its_checkpoint() {
+fn e14_one_voucher_is_enough_if_a_seal_names_its_checkpoint() {
     let network = TestNetwork::new(4);
     let mut script = Script::new(&network, [honest(&network), silent(), silent()]);
-    script.joiner.is_after_loss = true;
     script = script.run_for(30);
     assert_eq!(script.written, []);
     script.joiner.sealed = Some(description(&network).manifest.offer().manifest);
@@ -188,8 +187,7 @@ fn s11_after_a_loss_one_voucher_is_enough_if_a_seal_names_its_checkpoint() {
 #[test]
 fn s11_after_a_loss_the_members_go_on_from_one_that_has_only_just_joined() {
     let network = TestNetwork::new(4);
-    let mut script = Script::new(&network, [honest(&network), silent(), silent()]);
-    script.joiner.is_after_loss = true;
+    let script = Script::new(&network, [honest(&network), silent(), silent()]);
     let written = script.run_for(30).written;
     tidewater_testkit::expect_failure("salvage-8", "it stands still", || {
         assert!(!written.is_empty(), "it stands still");

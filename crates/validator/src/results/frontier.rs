@@ -1,6 +1,6 @@
 //! How far the others have executed, while our own executor lags (C9, C13).
 //!
-//! Only execution shows where the log ends, which block ends an epoch, and whether a handover is near.
+//! Only execution shows where the log ends, and whether a change is pending.
 //! So a member that lags asks its peers, and believes what f+1 of them say. What they say of a block
 //! stays true, so an answer needs no date.
 
@@ -28,19 +28,8 @@ pub struct Progress {
     pub height: Height,
     /// Where the log ends after that block.
     pub log_end: Position,
-    /// What it has seen of the epoch's end, also beyond that block.
-    pub ending: Ending,
-}
-
-/// How near an epoch is to its handover, for which a quorum must have executed all of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Ending {
-    /// No change is pending.
-    Far,
-    /// One is, and may take effect at any block.
-    Near,
-    /// The last block is executed, and nothing more is paid until the handover.
-    Reached,
+    /// Whether a change waits for members' declarations, which they make once they have executed it.
+    pub is_change_pending: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -70,12 +59,11 @@ impl Frontier {
     }
 
     pub fn on_executed(&mut self, executed: &Executed) {
-        if executed.handover.is_some() {
-            return self.own.iter_mut().for_each(|own| own.ending = Ending::Reached);
+        if executed.handover.is_none() {
+            let (height, log_end) = (executed.results.height, executed.results.next_position());
+            let is_change_pending = executed.awaits_declarations;
+            self.own = Some(Progress { height, log_end, is_change_pending });
         }
-        let (height, log_end) = (executed.results.height, executed.results.next_position());
-        let ending = if executed.awaits_declarations { Ending::Near } else { Ending::Far };
-        self.own = Some(Progress { height, log_end, ending });
     }
 
     /// Answers from memory, so that a question costs neither a read nor a signature.
@@ -118,19 +106,15 @@ impl Frontier {
         (ends.len() >= self.one_honest).then(|| *ends.select_nth_unstable(self.one_honest - 1).1)
     }
 
-    /// Whether we, or else an honest member that is ahead of us, have seen the end come this near.
-    pub fn has_seen(&self, now: Uptime, ending: Ending) -> bool {
-        self.own.is_some_and(|own| own.ending >= ending) || self.others_have_seen(now, ending)
-    }
-
-    /// Whether an honest member that is ahead of us has.
-    pub fn others_have_seen(&self, now: Uptime, ending: Ending) -> bool {
+    /// Whether we, or else an honest member that is ahead of us, have seen a change that is pending.
+    pub fn is_change_pending(&self, now: Uptime) -> bool {
         let says_so = |member: &&Member| {
-            member.progress.is_some_and(|it| it.ending >= ending)
+            member.progress.is_some_and(|it| it.is_change_pending)
                 && now < member.answered_at + BELIEVED_FOR
         };
         let is_asking = self.next_question != Uptime::NEVER;
-        is_asking && self.members.iter().filter(says_so).count() >= self.one_honest
+        self.own.is_some_and(|own| own.is_change_pending)
+            || (is_asking && self.members.iter().filter(says_so).count() >= self.one_honest)
     }
 
     /// The peers that have lately asked.
@@ -152,11 +136,12 @@ mod tests {
     use super::*;
 
     /// What a laggard among four has heard from these members: a height and the log's end.
-    fn told(answers: &[(u16, u64, u64)], ending: Ending) -> Frontier {
+    fn told(answers: &[(u16, u64, u64)], is_change_pending: bool) -> Frontier {
         let mut frontier = Frontier::new(&TestNetwork::new(4).committee);
         frontier.ask(START_UPTIME, Duration::from_secs(60), false, &mut Vec::new());
         for &(member, height, end) in answers {
-            let progress = Progress { height: Height(height), log_end: Position(end), ending };
+            let progress =
+                Progress { height: Height(height), log_end: Position(end), is_change_pending };
             frontier.on_answer(START_UPTIME, ValidatorIndex(member), progress);
         }
         frontier
@@ -164,7 +149,7 @@ mod tests {
 
     #[test]
     fn c9_a_liar_can_neither_cover_a_height_nor_shorten_the_log() {
-        let end = |answers| told(answers, Ending::Far).log_end_at(Height(7)).map(|it| it.0);
+        let end = |answers| told(answers, false).log_end_at(Height(7)).map(|it| it.0);
         assert_eq!(end(&[(1, 99, 0), (1, 99, 0), (2, 6, 60), (3, 6, 60)]), None);
         assert_eq!(end(&[(1, 99, 0), (2, 7, 70), (3, 6, 60)]), Some(70));
         assert_eq!(end(&[(1, 99, u64::MAX), (2, 7, 70), (3, 8, 80)]), Some(80));
@@ -198,15 +183,14 @@ mod tests {
             });
         }
         let (height, log_end) = (Height(1), Position(2));
-        assert_eq!(frontier.own, Some(Progress { height, log_end, ending: Ending::Reached }));
+        assert_eq!(frontier.own, Some(Progress { height, log_end, is_change_pending: false }));
     }
 
     #[test]
     fn c13_a_laggard_hears_of_a_change_from_more_than_f_and_only_for_a_while() {
-        assert!(!told(&[(1, 7, 70)], Ending::Near).has_seen(START_UPTIME, Ending::Near));
-        let frontier = told(&[(1, 7, 70), (2, 7, 70)], Ending::Near);
-        assert!(frontier.has_seen(START_UPTIME, Ending::Near));
-        assert!(!frontier.has_seen(START_UPTIME, Ending::Reached));
-        assert!(!frontier.has_seen(START_UPTIME + Duration::from_secs(60), Ending::Near));
+        assert!(!told(&[(1, 7, 70)], true).is_change_pending(START_UPTIME));
+        let frontier = told(&[(1, 7, 70), (2, 7, 70)], true);
+        assert!(frontier.is_change_pending(START_UPTIME));
+        assert!(!frontier.is_change_pending(START_UPTIME + Duration::from_secs(60)));
     }
 }

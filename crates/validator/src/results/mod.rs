@@ -25,7 +25,7 @@ use tidewater_protocol::{
 
 pub(crate) use collector::Collector;
 pub(crate) use frontier::Frontier;
-pub use frontier::{Ending, Progress};
+pub use frontier::Progress;
 pub(crate) use server::{ResultsAnswer, Server};
 
 /// The most blocks that one message is about.

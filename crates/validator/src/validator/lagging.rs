@@ -1,24 +1,22 @@
 //! A member that the quorum needs goes on voting, however far its execution lags (C2, C13).
 //!
-//! Seals and handovers need a quorum's execution, so they decide when it must catch up.
+//! Seals and declarations need a quorum's execution, so they decide when it must catch up.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_protocol::Uptime;
+use tidewater_protocol::{Uptime, ValidatorIndex};
 
 use super::Validator;
 use crate::catch_up::Purpose;
 use crate::results::Frontier;
-use crate::{Action, Ending, Missing, OwnLog};
+use crate::{Action, Missing, OwnLog};
 
 /// A payment is in the archive within ten minutes (A1). After nine without its seal, every member would
 /// copy all that is unsealed there, again and again.
 const LONGEST_WAIT_FOR_SEALS: Duration = Duration::from_secs(8 * 60);
-/// A laggard may never gain, and the keys that a change replaces may be a thief's. So declarations are
-/// held back for this long at most, once in each `HOLD_INTERVAL`.
-const LONGEST_HOLD: Duration = Duration::from_secs(20);
-const HOLD_INTERVAL: Duration = Duration::from_secs(5 * 60);
+/// A new epoch takes a while to show who is needed, and a laggard to read its own log up to the root.
+pub(super) const NEED_OUTLASTS_EPOCH: Duration = Duration::from_secs(10);
 
 impl Validator {
     /// Does what a lag calls for. It comes after the chain has moved.
@@ -47,43 +45,34 @@ impl Validator {
         if is_overdue { self.headroom } else { 1.0 }
     }
 
-    /// C13: whether the disk, the archives or a handover cannot wait any longer.
+    /// C13: whether the disk, the archives or a pending change cannot wait any longer.
     pub(super) fn is_execution_awaited(&self, now: Uptime) -> bool {
         self.headroom() < 1.0
             || self.chain.execution_lag() > LONGEST_WAIT_FOR_SEALS
-            || self.frontier.has_seen(now, Ending::Near)
+            || self.frontier.is_change_pending(now)
     }
 
     /// E14: whether a restart would take a vote away that the quorum needs. A member whose chain has
-    /// not reached this epoch may have all history before it, which only a join makes short. And once the
-    /// epoch is over, nobody waits for votes, and everybody for its last block.
+    /// not reached this epoch may have all history before it, which only a join makes short.
     pub(super) fn is_needed_voter(&self, now: Uptime) -> bool {
+        if self.needed_until.is_some_and(|until| now < until) {
+            return self.ordering.is_some();
+        }
         self.dissemination.is_needed()
             && self.ordering.as_ref().is_some_and(|it| it.rejoined_at().is_some())
             && self.signer.is_present()
             && now < self.vitals.silent_from()
             && self.chain.committed().height >= self.committee.root().height
-            && !self.frontier.has_seen(now, Ending::Reached)
     }
 
-    /// C13: whether to drop the declaration that has just come. It is made again every 2 s (H7).
-    pub(super) fn holds_declaration_back(&mut self, now: Uptime) -> bool {
-        self.holding_since.take_if(|since| *since + HOLD_INTERVAL <= now);
-        self.would_handover_wait() && now < *self.holding_since.get_or_insert(now) + LONGEST_HOLD
-    }
-
-    /// C13: whether a handover would have to wait for a member that lags, while nothing is paid.
-    pub(super) fn would_handover_wait(&self) -> bool {
-        let (mut keeping_up, mut needs_laggard) = (self.votes.voters(self.now.uptime), false);
-        keeping_up.insert(self.me);
-        let mut laggards = self.frontier.laggards(self.now.uptime);
-        if Frontier::is_long(self.chain.execution_lag()) {
-            laggards.insert(self.me);
+    /// H1: a laggard signs the handover that f+1 members have found, if that ends the log which it has
+    /// itself committed. Otherwise all payments would wait for its execution.
+    pub(super) fn on_statement(&mut self, member: ValidatorIndex, bytes: &[u8]) {
+        if let Some(handover) = self.handover.on_statement(member, bytes)
+            && self.chain.vote_for(handover.last.block).is_some()
+        {
+            self.handover.on_last_block(handover);
         }
-        for laggard in laggards.iter() {
-            needs_laggard |= keeping_up.remove(laggard);
-        }
-        needs_laggard && keeping_up.len() < self.committee.quorum()
     }
 
     pub(super) fn on_own_log_read(

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewater_protocol::{CertifiedHandover, Handover, Member, Uptime, ValidatorIndex};
 
 use super::Validator;
+use super::lagging::NEED_OUTLASTS_EPOCH;
 use crate::handover::Departure;
 use crate::{Action, Carryover, Event, Input, Refusal, Unsigned};
 
@@ -85,6 +86,7 @@ impl Validator {
             is_stopping: self.is_stopping,
             drawn: self.history_server.allowance.drawn(&self.committee),
             least_lag: self.joiner.least_lag,
+            needed_until: self.joiner.is_needed.then(|| self.now.uptime + NEED_OUTLASTS_EPOCH),
             deposed_at: self.ordering.iter().flat_map(|it| it.deposed_at()).collect(),
             incumbent: self.incumbent(),
         }
@@ -99,7 +101,7 @@ impl Validator {
         let seat_of =
             |member: &Member| next.validators.iter().position(|it| it.name == member.name);
         let members = &self.committee.configuration().validators;
-        let leader = &members[self.chain.find(last.block)?.vote().next_proposer.as_usize()];
+        let leader = &members[self.chain.vote_for(last.block)?.next_proposer.as_usize()];
         let have_quorum = members.iter().filter_map(seat_of).count() >= next.quorum();
         seat_of(leader).filter(|_| have_quorum).map(|seat| ValidatorIndex(seat as u16))
     }

@@ -53,9 +53,6 @@ impl Validator {
     }
 
     fn on_guests(&mut self, now: Uptime, guest: ValidatorIndex, message: Message) {
-        if matches!(message, Message::Handover(_)) && self.holds_declaration_back(now) {
-            return;
-        }
         let out = &mut self.from_dissemination;
         match message {
             Message::ReadIndex(ReadIndexMessage::Request(poll)) => {
@@ -138,7 +135,7 @@ impl Validator {
                 self.order(|ordering, now, out| ordering.on_message(now, peer, message, out));
             }
             Message::CatchUp(CatchUpMessage::Reply(commits)) => {
-                self.catch_up.on_reply(peer, commits, self.committed_height(), actions);
+                self.catch_up.on_reply(now, peer, commits, self.committed_height(), actions);
             }
             Message::CatchUp(CatchUpMessage::Ancestors(blocks)) => {
                 let committed = self.chain.committed().height;
@@ -165,6 +162,7 @@ impl Validator {
                 self.on_witness(peer, poll, height);
             }
             Message::Handover(HandoverMessage::Share(share)) => self.handover.on_share(peer, share),
+            Message::Handover(HandoverMessage::Statement(bytes)) => self.on_statement(peer, &bytes),
             _ => {}
         }
     }

@@ -77,7 +77,7 @@ impl Validator {
             vitals: restored.carryover.vitals.clone(),
             votes: VoteWatch::new(&committee),
             headroom: 1.0,
-            holding_since: None,
+            needed_until: restored.carryover.needed_until,
             reported_room: None,
             refusing_since: None,
             read_index: ReadIndex::new(&committee, me),
@@ -107,8 +107,6 @@ impl Validator {
             self.dissemination.set_aside(block);
         }
         restored.handover.into_iter().for_each(|handover| self.handover.on_last_block(handover));
-        self.joiner.early_end = restored.early_end;
-        self.joiner.is_after_loss = restored.acceptance.is_some();
         self.joiner.least_lag = restored.carryover.least_lag;
         if restored.has_just_joined {
             self.joiner.on_joined(self.now);
@@ -147,7 +145,7 @@ fn chain_from(restored: &mut Restored, config: &Config) -> Chain {
     } else {
         chain.set_aside_beyond(config.unexecuted_weight);
     }
-    restored.newest.iter().flat_map(|it| it.blocks.last()).for_each(|it| chain.skip_to(it));
+    restored.newest.iter().for_each(|it| chain.skip_to(&it.blocks));
     chain
 }
 

@@ -267,31 +267,26 @@ fn c13_a_laggard_must_catch_up_before_seals_are_too_late_for_the_archive() {
 }
 
 #[test]
-fn c13_a_laggard_counts_itself_when_it_is_asked_to_pass_a_declaration_on() {
+fn h1_a_laggard_signs_the_handover_that_over_f_members_state_if_it_ends_its_own_log() {
     let network = TestNetwork::new(4);
-    let mut samples = include_str!("../../../../samples/0.1/messages.txt").lines();
-    let vote = hex::decode(samples.find_map(|it| it.strip_prefix("vote ")).unwrap()).unwrap();
-    let holds_back = [(0, 2), (60, 2), (60, 3)].map(|(lag_s, voting_peers)| {
-        let first = network.block(network.committee.root(), START, &[]);
-        let last = network.block(first.reference(), START + Duration::from_secs(lag_s), &[]);
-        let commits = vec![network.commit(&[first, last])];
-        let mut validator = start(0, Restored { commits, ..Restored::default() });
-        for peer in 1..=voting_peers {
-            hear(&mut validator, peer, tidewater_protocol::codec::decode(&vote).unwrap());
-        }
-        validator.would_handover_wait()
-    });
-    assert_eq!(holds_back, [false, true, false]);
-}
-
-#[test]
-fn c13_declarations_are_held_back_for_only_20_s_in_five_minutes() {
-    let network = TestNetwork::new(4);
-    let first = network.block(network.committee.root(), START, &[]);
-    let last = network.block(first.reference(), START + Duration::from_secs(60), &[]);
-    let commits = vec![network.commit(&[first, last])];
-    let mut validator = start(0, Restored { commits, ..Restored::default() });
-    let is_held = [0, 19, 20, 299, 300, 320]
-        .map(|s| validator.holds_declaration_back(START_UPTIME + Duration::from_secs(s)));
-    assert_eq!(is_held, [true, true, false, false, true, false]);
+    let block = network.block(network.committee.root(), START, &[]);
+    let statement = |digest, entry_count| {
+        let mut handover = *at_the_end(Mark::default()).handover.unwrap();
+        (handover.last.block, handover.last.height) = (digest, block.height());
+        handover.last.entry_count = entry_count;
+        HandoverMessage::Statement(tidewater_protocol::codec::encode(&handover))
+    };
+    let signs = |heard: &[(u16, &HandoverMessage)]| {
+        let commits = vec![network.commit(std::slice::from_ref(&block))];
+        let mut laggard = start(0, Restored { commits, ..running(Mark::default()) });
+        let mut actions =
+            heard.iter().flat_map(|&(from, it)| hear(&mut laggard, from, it.clone().into()));
+        actions.any(|it| matches!(it, Action::Sign(Unsigned::Handover(_))))
+    };
+    let [true_one, false_one] = [0, 1].map(|count| statement(block.digest(), count));
+    let (foreign, junk) = (statement(BlockDigest([1; 32]), 0), HandoverMessage::Statement(vec![7]));
+    assert!(signs(&[(1, &false_one), (2, &true_one), (3, &true_one)]));
+    assert!(!signs(&[(1, &false_one), (1, &false_one), (GUEST, &false_one), (2, &true_one)]));
+    assert!(!signs(&[(1, &foreign), (2, &foreign), (3, &foreign)]));
+    assert!(!signs(&[(1, &junk), (2, &junk)]));
 }
