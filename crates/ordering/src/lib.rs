@@ -65,7 +65,7 @@ pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};
 pub use roll_call::LONGEST_LEASE;
 pub use safety::{
-    Anchor, Ground, Held, Mark, MarkEntry, Past, Pledge, Rules, Unsafe, VotingRecord,
+    Anchor, Ground, Held, Mark, MarkEntry, Past, Pledge, RecentVotes, Rules, Unsafe, VotingRecord,
 };
 pub use succession::LONGEST_LEAVING;
 pub use sync_info::{Reach, SyncInfo};

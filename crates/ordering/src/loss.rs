@@ -35,7 +35,7 @@ const LONE_CLAIM: Duration = Duration::from_secs(86_400);
 /// A loss that this validator's operator has accepted, and that has not ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Acceptance {
-    /// The latest timestamp of an ordinary block that its signer had voted for by then, or zero.
+    /// How far its signer had seen ordinary blocks certified by then, or zero.
     pub voted_until: Timestamp,
     /// The commits that its signer has kept (S15).
     pub landmarks: Arc<[(Epoch, Commit)]>,

@@ -119,7 +119,7 @@ impl Desk {
     ) -> io::Result<Vec<Reply>> {
         let voters = self.keys.read().voters();
         let mut marks = self.marks.lock();
-        let (mut allowed, mut votes) = (Vec::new(), Vec::new());
+        let (mut allowed, mut pledges) = (Vec::new(), Vec::new());
         for request in requests {
             let mut message = None;
             if let (Request::Enter(entry), Some(_)) = (request, &key) {
@@ -129,8 +129,7 @@ impl Desk {
                     }
                     Ok(raised) => {
                         marks.set(network, raised)?;
-                        let vote = entry.pledge.and_then(|it| it.ordinary_vote());
-                        votes.extend(vote.map(|it| (entry.epoch, it)));
+                        pledges.extend(entry.pledge.map(|it| (entry.epoch, it)));
                         message = entry.pledge.map(|pledge| pledge.message(network, entry.epoch));
                     }
                     Err(reason) => tracing::warn!(%reason, "refused to sign"),
@@ -139,8 +138,8 @@ impl Desk {
             allowed.push((marks.get_for(caller, network), message));
         }
         marks.sync()?;
-        for (epoch, vote) in votes {
-            marks.on_ordinary_vote(network, epoch, vote);
+        for (epoch, pledge) in pledges {
+            marks.on_pledge(network, epoch, pledge);
         }
         drop(marks);
         let key = key.map(|it| it.into_signer(ValidatorIndex(0)));

@@ -4,8 +4,8 @@ use std::io;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ordering::{Anchor, Mark};
-use tidewater_protocol::{Digest, Epoch, LinkKey, NetworkId, Timestamp, Vote};
+use tidewater_ordering::{Anchor, Mark, Pledge};
+use tidewater_protocol::{Digest, Epoch, LinkKey, NetworkId, Timestamp};
 
 use crate::Keys;
 use crate::files::MARK_FILE;
@@ -194,12 +194,19 @@ impl Marks {
         Ok(())
     }
 
+    /// Notes that a pledge is synced.
+    pub(crate) fn on_pledge(&mut self, network: NetworkId, epoch: Epoch, pledge: Pledge) {
+        self.time.note(network, epoch, pledge);
+        if pledge.ordinary_vote().is_some() {
+            self.on_ordinary_vote(network, epoch);
+        }
+    }
+
     /// Notes that a vote for an ordinary block is synced. An acceptance can outlast its epoch, and only
     /// such a vote shows that it has ended (S16).
     ///
     /// An earlier release's record names no network, so the others' marks must be beyond that too.
-    pub(crate) fn on_ordinary_vote(&mut self, network: NetworkId, epoch: Epoch, vote: Vote) {
-        self.time.note_vote(network, epoch, vote.timestamp);
+    fn on_ordinary_vote(&mut self, network: NetworkId, epoch: Epoch) {
         if self.voted_in.replace(epoch) != Some(epoch)
             && let Ok(Some(record)) = self.left_out.read()
             && record.epoch < epoch

@@ -6,6 +6,7 @@
 
 mod mark;
 mod memory;
+mod recent_votes;
 mod rules;
 
 use std::collections::VecDeque;
@@ -19,6 +20,7 @@ use tidewater_protocol::{
 
 pub use mark::{Anchor, Mark, MarkEntry, Pledge};
 pub use memory::Past;
+pub use recent_votes::RecentVotes;
 pub use rules::{Ground, Rules, Unsafe};
 
 use crate::{Proposal, Reach, SyncInfo, Timeout, TimeoutCertificate};

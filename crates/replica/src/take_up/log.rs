@@ -179,9 +179,8 @@ impl Folder<'_> {
         }
         batches.write(self.store)?;
         // Ordering runs ahead, so an ending may go on beyond the last block of its epoch.
-        let has_overrun = tip.0 >= self.epochs.newest().root().height
-            && Archive::epoch_of_ending(name).is_some_and(|it| it < self.store.epoch());
-        Ok(is_sound || has_overrun)
+        let next = Archive::epoch_of_ending(name).and_then(|it| self.epochs.committee(it.next()));
+        Ok(is_sound || next.is_some_and(|it| tip.0 >= it.root().height))
     }
 
     /// Says whether they are in the log. Blocks of an ended epoch wait until they reach its handover.

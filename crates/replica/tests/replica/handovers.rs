@@ -585,3 +585,21 @@ impl Source for Usurped {
         self.0.batches(digests)
     }
 }
+
+#[test]
+fn a3_an_ending_that_overruns_its_epoch_is_not_spoiled_however_many_handovers_follow() {
+    let history = history();
+    let (mut rig, first) = at_the_end(&history);
+    rig.objects = Some(Arc::default());
+    stop(&rig);
+    enter(&mut rig, &first);
+    assert!(rig.write([Write::Commit(next_commit(&rig))]));
+    let mut second = first.statement.clone();
+    (second.epoch, second.last.height) = (Epoch(2), LAST + 50);
+    let second = history.network.certify_in(rig.reader().epochs().newest(), second);
+    rig.store.put_handover(&second).unwrap();
+    let (chunks, founders) = (rig.reader().history().clone(), history.network.committee.clone());
+    let spoiled =
+        tidewater_replica::take_up_all(&rig.store, chunks.table(), &rig.archive(), founders, None);
+    assert_eq!(spoiled.unwrap(), Vec::<String>::new());
+}

@@ -276,3 +276,31 @@ fn s9_a_guests_entry_does_not_end_the_epoch_of_a_member_with_the_same_signer() {
         assert_eq!(ask(member, Request::Status), ask(guest, Request::Status));
     }
 }
+
+#[test]
+fn s14_only_a_certified_block_moves_the_time_also_across_a_restart() {
+    let (folder, root) = (Folder::new(), Vote::root(&TestNetwork::new(1).committee));
+    let at = |round: u64, twin, hours: u64| {
+        let (height, digest) = (Height(round), BlockDigest([twin; 32]));
+        let timestamp = Timestamp(hours * 3_600_000_000);
+        Vote { block: BlockRef { round: Round(round), height, digest }, timestamp, ..root }
+    };
+    let candidate = |vote, parent: Vote| {
+        let timeout = Timeout { round: parent.block.round, highest: parent.block.rank() };
+        Pledge::Vote(vote, parent.block.digest, Ground::Recovery { parent, timeout })
+    };
+    let commit_vote = |it: Vote| Pledge::CommitVote(tidewater_protocol::CommitVote(it.block));
+    let time_after = |pledges: &[Pledge]| {
+        let (desk, caller) = desk_of(&folder, folder.open());
+        for pledge in pledges.iter().copied().map(Some) {
+            let entry = Request::Enter(MarkEntry { pledge, ..MarkEntry::default() }.into());
+            let reply = desk.answer(caller, network(), &[entry]).unwrap().remove(0);
+            assert_eq!(reply.into_signatures().len(), 1);
+        }
+        drop(desk);
+        folder.open().time.get(network()).0 / 3_600_000_000
+    };
+    let (parent, own, winner, ahead) = (at(1, 0, 1), at(2, 1, 9), at(2, 2, 1), at(3, 3, 5));
+    assert_eq!(time_after(&[candidate(own, parent), commit_vote(winner)]), 1);
+    assert_eq!(time_after(&[candidate(ahead, winner), commit_vote(ahead)]), 5);
+}

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use tidewater_ordering::{Acceptance, Ending, Reach};
+use tidewater_ordering::{Acceptance, Ending, Reach, RecentVotes};
 use tidewater_protocol::{Commit, Committee, Epoch, Epochs, Signature, Signer, Timestamp};
 use tidewater_validator::{Mark, Status, Unsigned};
 
@@ -24,6 +24,7 @@ struct Accepted {
 pub struct HostSigner {
     accepted: RefCell<Option<Accepted>>,
     voted_until: Cell<Timestamp>,
+    votes: RefCell<RecentVotes>,
     landmarks: RefCell<Vec<(Epoch, Commit)>>,
     mark: Cell<Mark>,
     /// The furthest that it has signed. No fault makes the simulator forget it.
@@ -93,9 +94,10 @@ impl HostSigner {
         let (mut mark, signed) = (self.mark(), self.signed.get());
         let signatures = unsigned.sign(&mut mark, key, committee);
         if let (Unsigned::MarkEntry(entry, _), false) = (unsigned, signatures.is_empty())
-            && let Some(vote) = entry.pledge.and_then(|it| it.ordinary_vote())
+            && let Some(time) =
+                entry.pledge.and_then(|it| self.votes.borrow_mut().time_shown_by(it))
         {
-            self.voted_until.update(|it| it.max(vote.timestamp));
+            self.voted_until.update(|it| it.max(time));
         }
         let is_new = self.mark.replace(mark).loss.is_some() && mark.loss.is_none();
         if is_new && (mark.epoch, mark.reach) < signed {
