@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::RandomState;
+use rayon::prelude::*;
 use tidewater_protocol::{Head, Reference, Timestamp};
 
 use crate::BookNumber;
@@ -25,6 +26,8 @@ const NUMBERS: u64 = 1 << 31;
 const SPARE_ROWS: u64 = 1 << 14;
 /// The places of this many rows are fetched from memory at once.
 const ROWS_AT_ONCE: usize = 32;
+/// A start indexes so many pages in one go, which takes 16 MiB beside the index.
+const PAGES_AT_ONCE: usize = 256;
 
 /// A key or a head of one book. Its bytes are the book's number, its kind, and the head or the key with zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,12 +93,38 @@ impl Window {
         let mut window = Self::default();
         for (term, rows) in blocks {
             window.present.0 = term;
-            for rows in rows.chunks(ROWS_AT_ONCE) {
-                window.warm(rows);
-                rows.iter().for_each(|&row| window.add(row));
-            }
+            rows.into_iter().for_each(|row| window.append(row));
         }
+        window.shards = window.index();
         Some(window)
+    }
+
+    /// Indexes rows that are numbered from zero, on the threads of rayon's pool. At the rate cap
+    /// there are hundreds of millions, and a restart of all members waits for this.
+    fn index(&self) -> Vec<Shard> {
+        let empty = |_| Shard::with_capacity(self.held.end as usize / SHARDS);
+        let mut shards: Vec<_> = (0..SHARDS).into_par_iter().map(empty).collect();
+        for first in (0..self.pages.len()).step_by(PAGES_AT_ONCE) {
+            let pages = first..self.pages.len().min(first + PAGES_AT_ONCE);
+            let sorted: Vec<_> = pages.into_par_iter().map(|it| self.by_shard(it)).collect();
+            shards.par_iter_mut().enumerate().for_each(|(index, shard)| {
+                for places in sorted.iter().map(|page| &page[index]) {
+                    places.iter().for_each(|&(hash, _)| shard.warm(hash));
+                    places.iter().for_each(|&(hash, number)| shard.insert(hash, number));
+                }
+            });
+        }
+        shards
+    }
+
+    /// The hash and the number of each row of this page.
+    fn by_shard(&self, page: usize) -> [Vec<(u32, RowNumber)>; SHARDS] {
+        let mut sorted = [(); SHARDS].map(|()| Vec::with_capacity(2 * PAGE_ROWS as usize / SHARDS));
+        for (number, row) in (page as u64 * PAGE_ROWS..).zip(&self.pages[page]) {
+            let (shard, hash) = self.hash(row);
+            sorted[shard].push((hash, (number % NUMBERS) as RowNumber));
+        }
+        sorted
     }
 
     /// Starts on a block whose rows hold for this `term`, or else for as long as the last ones.
@@ -130,9 +159,15 @@ impl Window {
 
     #[inline]
     pub fn add(&mut self, row: Row) {
-        let ((shard, hash), number) = (self.hash(&row), self.held.end);
-        self.shards[shard].insert(hash, (number % NUMBERS) as RowNumber);
-        let page = self.page_of(number);
+        let (shard, hash) = self.hash(&row);
+        self.shards[shard].insert(hash, (self.held.end % NUMBERS) as RowNumber);
+        self.append(row);
+    }
+
+    /// Adds a row, but not to the index.
+    #[inline]
+    fn append(&mut self, row: Row) {
+        let page = self.page_of(self.held.end);
         if page == self.pages.len() {
             self.pages.push_back(Vec::with_capacity(PAGE_ROWS as usize));
         }
@@ -276,6 +311,21 @@ mod tests {
             assert!(read.eq(list.iter().copied().filter(is_due)));
         }
         assert!(window.held.start > NUMBERS && window.pages.len() < 4);
+    }
+
+    #[test]
+    fn b5_a_start_indexes_every_row_under_the_number_by_which_it_is_forgotten() {
+        let half = (PAGES_AT_ONCE as u64 * PAGE_ROWS / 2 + 1_000) as u32;
+        let block = |start| {
+            (term(start, 2), Vec::from_iter((0..half).map(|it| row(it + half * start as u32))))
+        };
+        let mut window = Window::of(vec![block(1), (term(2, 2), Vec::new()), block(3)]).unwrap();
+        let count = |window: &Window, start| {
+            block(start).1.iter().filter(|it| window.has(it)).count() as u32
+        };
+        assert_eq!([1, 2, 3].map(|it| count(&window, it)), [half, 0, half]);
+        window.forget_before(Timestamp(4));
+        assert_eq!([1, 3].map(|it| count(&window, it)), [0, half]);
     }
 
     #[test]
