@@ -56,6 +56,7 @@ It was accepted, and ordered after its deadline. Such machines get intervals of 
 ## The design
 
 - **A cycle (D2)** takes the horizon's place in the window, the halving wait and the controller's memories. It is the longest of 2.5 s, one interval of each kind, and a batch's trip less the wait, and at most the horizon. So nothing changes while the horizon is under 2.5 s, as on all machines that we advise.
+- **The first window lasts 6 s at most.** It was a horizon of the first rate, and is filled before any wait shows. Among 100 such machines that was over 10 s of work.
 - **The SDK judges the load over a block interval,** if that is over a second.
 - **In a backlog that has lasted, transfers with under twice the usual latency left go last,** the newest first.
 
@@ -70,6 +71,17 @@ It was accepted, and ordered after its deadline. Such machines get intervals of 
 | **kept** | 4,189 / 4,785 | 0.5 / 0.4 | 2.3 / 1.9 |
 
 Among 100 at 8,000 a second, one seed went from 5,197 acked to 5,693, and from 27.7% without an answer to 1.8%.
+Those runs had the long first window. It matters on slower hosts, which collapse from a cold start as real ones did: with `--slower 15`, 100 validators were offered 16,000 a second for 15 s.
+
+| first window | acked, % | no answer, % | ordered too late, % |
+|---|--:|--:|--:|
+| 16 s | 6.5 | 12.0 | 61 |
+| 8 s | 8.9 | 6.2 | 32 |
+| **1.5 cycles, about the 6 s that we kept** | 10.2 | 4.3 | 27 |
+| 4 s | 11.0 | 1.0 | 8 |
+
+We did not take 4 s, since that would also shorten it at intervals of 1 and 0.5 s. There the first window must clear the backlog of a restart: `replay` among 31 acked 95.8% with 4 s, and 99.5% with 6.
+
 The order of the backlog alone, among 16 that are offered 1.3 times their capacity, cut the accepted transfers' p99 from 7.4 to 6.1 s, and those without an answer from 0.1% to none.
 
 **Cost.** 16 validators on a third of a core, with intervals of 1 and 0.5 s and long deadlines, carried 16,100 in place of 16,600 under overload. Their median wait fell from 5.4 to 4.1 s.
@@ -77,7 +89,8 @@ The order of the backlog alone, among 16 that are offered 1.3 times their capaci
 ## What lost
 
 - **A cycle of the trip plus a batch interval.** It did as well in the simulator, but swings in the controller's model: the wait is too low an estimate of what the trip holds of it, so the cycle grows with the queue. Waits reached 7.4 s there, against 1.3 s with what we kept.
-- **A first window of a cycle, not a horizon.** From a cold start the rate needed over 20 s to reach the capacity.
+- **A first window of 2.5 s.** From a cold start the rate needed over 20 s to reach the capacity.
+- **An idle author that asks for a trip and an interval too.** It took those 4.3% to 3.2%, in one seed.
 - **A way through (D1) from the measured trip.** At these intervals the present one is over 10 s, so a busy author takes a deadline of 8 s only when it is idle. With 1.5 trips and an interval, the network carried 5,800 to 6,200, but 3 to 4% got no answer. With two trips it had 1% and no gain.
   Blocks come every 2 s, so a batch that misses one more than usual is too late. We chose the answer over the rate.
 - **That rule at all times,** and not only while room is scarce. A long trip then refused everything, so that no shorter one was ever measured: gaps of 14 to 20 s.

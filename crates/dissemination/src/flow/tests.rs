@@ -86,6 +86,16 @@ fn d2_the_longest_intervals_let_no_queue_outlast_a_deadline() {
     assert!(share > 0.9 && wait_s < 5.0, "{share} of the rate, and {wait_s} s");
 }
 
+/// Among a hundred, a twelfth of a core carries hardly more than the first rate.
+#[test]
+fn d2_nor_does_a_first_window_that_is_filled_at_once() {
+    let config = Config::default().for_cores(0.08);
+    let service = config.first_capacity_bytes_per_s as f64;
+    let model = Model::new(AUTHORS, 8.0 * service, service);
+    let wait_s = model.run(&mut subject_with(2_000, config), 30.0).longest_wait_s(0.0..30.0);
+    assert!(wait_s < 6.0, "{wait_s} s");
+}
+
 /// A bare quorum, a slow leader and withholders all lengthen the trip, and none is our queue. The
 /// windows are then used in waves, between which the queue is idle.
 #[test]
