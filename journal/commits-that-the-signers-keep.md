@@ -23,18 +23,28 @@ A validator gives its signer each commit that holds an election's winner. The dr
 
 One commit covers all. A block with a commit certificate of its own is extended by every later QC. So the two branches part above the last such block, and the next commit holds the whole difference.
 
-This deleted the trail of votes, its ballots, and the count of rounds. The roll call gained one condition: each member must have answered *about the highest block*, which it may first have to learn of. That costs one more ping, 0.4 s. We first asked that only in the roll call, and then saw that a liar could show its QC just afterwards. A member hands what it learns to its own signer, so a restart waits for nobody.
+This deleted the trail of votes, its ballots, and the count of rounds. The roll call gained one condition: each member must have answered *about the highest block*, which it may first have to learn of. That can cost one more ping, 0.4 s. We first asked that only in the roll call, and then saw that a liar could show its QC just afterwards. A member hands what it learns to its own signer, so a restart waits for nobody.
 
 The same commits prove a time. The first of each day is kept too, so one signer now dates the loss block however far ahead the lost blocks were ([ebb-4](bugs/ebb-4-a-rejected-order-outlives-the-loss-block.md)).
 
+## What we got wrong
+
+A test from outside broke the first form three times within half an hour.
+
+- We told this epoch's commits from an undone one's by their dates, and compared heights and rounds. That [lost data](bugs/flotsam-3-a-lost-epochs-commit-undoes-a-receipt.md). A commit now counts only by a parent's digest.
+- We sent each commit [only once](bugs/flotsam-1-a-signer-that-restarts-misses-the-commit.md), and thought that some signer would always get it.
+- An epoch [could have no commit](bugs/flotsam-2-an-epoch-without-a-landmark.md) to date it.
+
+The first fix made each member fetch the highest block before it answered for it. A simulated crash then fell inside the longer roll call, and stopped payments for 26 s. So a member now says where its commits end, and is not asked about any block beyond that.
+
 ## How we know
 
-- The model checks that a commit replaces exactly those certified blocks which conflict with it.
+- The model checks that no later QC or candidate passes over a final block. So a block with a final sibling was never final.
 - Ordering's scripts now run real losses: random faults, a backup, more faults, and then all go back, with one signer left. The loss block must go on from the lost log, and keep all of it that is certified. 4,000 seeds held, and 166 of them had a replaced block.
 - The simulator runs the real rule, but its checks still know no undone receipt, so it never drops a block.
 
 ## Costs
 
-- One file and two syncs at the signer after each election. No vote waits for them, but a signed read can.
-- Up to 64 MiB or 4,096 files there. A commit is cut to its last 480 KiB, which is about 13 full blocks among 100. Only a catch-up or a long stall makes a longer one.
+- One file and two syncs at the signer after each election and each handover. No vote waits for them, but a signed read can.
+- Up to 64 MiB or 4,096 files there. A commit is cut to its last 640 KiB, which is about 18 full blocks among 100. Only a catch-up or a long stall makes a longer one.
 - A start after `accept-loss` reads those of its epoch.

@@ -6,7 +6,7 @@ use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidewater_protocol::{Epoch, EpochShare, Genesis, LinkKey, Share, Statement};
+use tidewater_protocol::{Epoch, EpochShare, Expired, Genesis, LinkKey, Share, Statement};
 use tidewater_signer::{Link, Queue, Reply, Request, Status, Step};
 use tidewater_validator::{Contact, Input, Unsigned};
 
@@ -14,6 +14,7 @@ use crate::identity::Seat;
 use crate::mailboxes::Mailboxes;
 use crate::metrics::Metrics;
 use crate::recovery::accepted_loss::LateRecall;
+use crate::recovery::unkept::Unkept;
 use crate::{Custody, NodeError};
 
 /// About what a signature takes on the signer's threads, which may share this machine.
@@ -36,6 +37,7 @@ pub(crate) struct Signer {
     pub(crate) has_answered_the_start: bool,
     link: Link,
     standing: Arc<Mutex<Standing>>,
+    unkept: Arc<Mutex<Unkept>>,
     mailboxes: Arc<Mailboxes>,
     metrics: Arc<Metrics>,
 }
@@ -83,7 +85,14 @@ impl Signer {
         let link = Link::start(seat.caller.clone(), move || custody.locate(), observe);
         let (mailboxes, metrics) = (mailboxes.clone(), metrics.clone());
         let link = link.map_err(NodeError::System)?;
-        Ok(Self { has_answered_the_start, link, standing, mailboxes, metrics })
+        Ok(Self {
+            has_answered_the_start,
+            link,
+            standing,
+            unkept: Arc::default(),
+            mailboxes,
+            metrics,
+        })
     }
 
     pub(crate) fn standing(&self) -> Standing {
@@ -98,9 +107,8 @@ impl Signer {
     /// Carries out an [`Action::Sign`](tidewater_validator::Action::Sign).
     pub(crate) fn sign_for_core(&self, seat: &Seat, unsigned: Unsigned) {
         if let Unsigned::Landmark(commit) = unsigned {
-            // So nothing is called expired on the strength of it before the signer has synced it.
-            let request = Request::Keep(seat.committee.epoch(), commit);
-            return self.link.ask((&seat.caller, Queue::Reads), request, drop);
+            self.unkept.lock().push(seat.committee.epoch(), commit);
+            return self.offer_landmark(seat);
         }
         let (queue, kind) = match &unsigned {
             Unsigned::MarkEntry(..) => (Queue::Votes, "sign-vote"),
@@ -127,11 +135,25 @@ impl Signer {
         });
     }
 
+    /// Sends the oldest commit that the signer has yet to keep, if that is due (S15).
+    pub(crate) fn offer_landmark(&self, seat: &Seat) {
+        let is_present = self.standing.lock().contact.is_present();
+        let next = is_present.then(|| self.unkept.lock().next()).flatten();
+        let (Some((epoch, commit)), unkept) = (next, self.unkept.clone()) else { return };
+        self.link.ask((&seat.caller, Queue::Reads), Request::Keep(epoch, commit), move |reply| {
+            unkept.lock().on_answer(matches!(reply, Some(Reply::Kept(_))));
+        });
+    }
+
     /// Signs an answer to a reader. It blocks, and the reader pays for the signer's work.
-    pub(crate) fn sign(&self, seat: &Seat, statement: &impl Statement) -> Option<EpochShare> {
+    pub(crate) fn sign<S: Statement>(&self, seat: &Seat, statement: &S) -> Option<EpochShare> {
         tidewater_scheduler::charge_thread(SIGNATURE_CPU);
         let request = Request::Sign(vec![seat.committee.message(statement)]);
         let signature = self.ask(seat, Queue::Reads, request)?.into_signatures().pop()?;
+        // S15: "expired" must not outlast the commit that it rests on.
+        if S::KIND == Expired::KIND && !self.unkept.lock().is_empty() {
+            return None;
+        }
         Some(EpochShare {
             epoch: seat.committee.epoch(),
             share: Share { signer: seat.me(), signature },

@@ -59,7 +59,6 @@ pub use action::{Action, Restored, Status};
 pub use config::Config;
 pub use evidence::{DoubleProposal, DoubleVote, DoubleVoteError, Proposed};
 pub use job::{Job, Outcome};
-pub use landmarks::is_replaced;
 pub use loss::{Acceptance, Claim, Ending};
 pub use machine::Ordering;
 pub use message::{Fetch, Message, Pong, Proposal};

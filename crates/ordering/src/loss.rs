@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_protocol::{
-    Block, BlockBody, BlockHeader, Commit, Committee, Epoch, Now, Parameters, Rank, SignerSet,
-    Timestamp, ValidatorIndex, Vote, codec,
+    Block, BlockBody, BlockHeader, BlockRef, Commit, Committee, Epoch, Height, Now, Parameters,
+    Rank, SignerSet, Timestamp, ValidatorIndex, Vote, codec,
 };
 
 use crate::Restored;
@@ -48,7 +48,11 @@ pub struct Acceptance {
 pub struct Claim {
     /// See [`Acceptance::voted_until`]. Its clock has no part in that, since one claim can move the ledger's time.
     pub voted_until: Timestamp,
-    /// A commit that has replaced its highest certified block, and one that is dated far ahead.
+    /// Its landmarks have no block above this, so it need not be asked about any.
+    pub landmarks_end: Height,
+    /// Its highest certified block, once it holds that with its ancestors, and so can tell of it.
+    pub compared: Option<Rank>,
+    /// A commit that has replaced that block, and one that is dated far ahead.
     #[borsh(deserialize_with = "codec::read_list")]
     pub landmarks: Vec<Commit>,
 }
@@ -73,6 +77,8 @@ pub(crate) struct Acceptances {
     /// The peers that have accepted one, and how far each says that its signer has voted.
     claims: BTreeMap<ValidatorIndex, Timestamp>,
     landmarks: Landmarks,
+    /// See [`Claim::landmarks_end`].
+    landmarks_ends: BTreeMap<ValidatorIndex, Height>,
     /// The block about which each of them has last shown all that it knows.
     compared: BTreeMap<ValidatorIndex, Rank>,
     /// The peers that have not. Only one that has forgotten nothing sends a pong.
@@ -84,7 +90,7 @@ impl Acceptances {
         let own = restored.acceptance.clone();
         let kept = own.iter().flat_map(|it| it.landmarks.iter());
         let kept = kept.filter(|(epoch, _)| *epoch == committee.epoch()).map(|(_, it)| it);
-        let landmarks = Landmarks::new(kept, committee);
+        let landmarks = Landmarks(kept.cloned().collect());
         Self { was_open: own.is_some(), own, landmarks, ..Self::default() }
     }
 
@@ -99,46 +105,72 @@ impl Acceptances {
 }
 
 impl View {
-    /// What its pongs say, if this validator has accepted a loss.
-    pub fn claim_after_loss(&self) -> Option<Claim> {
-        let Acceptances { own, landmarks, .. } = &self.acceptances;
-        let voted_until = own.as_ref()?.voted_until;
-        // The margin is for clocks that differ.
-        let believed = self.time_by_clock() + LONE_CLAIM / 2;
-        let landmarks = landmarks.shown(self.safety.certified().block, believed);
-        Some(Claim { voted_until, landmarks })
+    /// A `certified` block and its ancestors that are not known to be final, oldest first, if all are here.
+    fn unproven_branch(&self, certified: &Vote, chain: &Chain) -> Option<Vec<Arc<Block>>> {
+        let BlockRef { height, digest, .. } = certified.block;
+        let is_unproven = certified.block.rank() > self.sync_info().committed_rank();
+        let count = if is_unproven { height.0.saturating_sub(self.proven_height().0) } else { 0 };
+        let mut branch =
+            Vec::from_iter(chain.ancestry((height, digest)).take(count as usize).cloned());
+        branch.reverse();
+        (branch.len() as u64 == count).then_some(branch)
     }
 
-    /// Takes a pong whose sender's highest block has the rank `shown`. Returns the landmarks that are new.
+    /// What its pongs say, if this validator has accepted a loss.
+    pub fn claim_after_loss(&self, chain: &Chain) -> Option<Claim> {
+        let (Acceptances { own, landmarks, .. }, kept) =
+            (&self.acceptances, self.safety.certified());
+        let voted_until = own.as_ref()?.voted_until;
+        let branch = self.unproven_branch(&kept, chain);
+        let rival = branch.as_ref().and_then(|it| landmarks.proof_against(it));
+        // A word is enough up to a day. The margin is for clocks that differ.
+        let is_far = voted_until.max(landmarks.time()) > self.undoubted_time() + LONE_CLAIM / 2;
+        let dated = is_far.then(|| landmarks.proof_of_time()).flatten();
+        let compared = branch.map(|_| kept.block.rank());
+        let landmarks_end = landmarks.end();
+        Some(Claim {
+            voted_until,
+            landmarks_end,
+            compared,
+            landmarks: rival.into_iter().chain(dated).collect(),
+        })
+    }
+
+    /// Takes a pong's claim, and returns the landmarks that are new.
     pub fn on_claim(
         &mut self,
         from: ValidatorIndex,
         claim: Option<Claim>,
-        shown: Rank,
+        chain: &Chain,
     ) -> Vec<Commit> {
-        let Some(Claim { voted_until, landmarks }) = claim else {
+        let Some(Claim { voted_until, landmarks_end, compared, landmarks }) = claim else {
             self.acceptances.claims.remove(&from);
             self.acceptances.deniers.insert(from);
             return Vec::new();
         };
         self.acceptances.claims.insert(from, voted_until);
+        self.acceptances.landmarks_ends.insert(from, landmarks_end);
         self.acceptances.deniers.remove(from);
-        let certified = self.safety.certified();
-        if !self.is_first_loss_block_due(&certified) {
+        let kept = self.safety.certified();
+        if !self.is_first_loss_block_due(&kept) {
             return Vec::new();
         }
-        if shown == certified.block.rank() {
-            self.acceptances.compared.insert(from, shown);
+        let branch = self.unproven_branch(&kept, chain);
+        if branch.is_some() && compared == Some(kept.block.rank()) {
+            self.acceptances.compared.insert(from, kept.block.rank());
         }
-        let take = |it| self.acceptances.landmarks.take(it, certified.block, &self.committee);
+        let branch = branch.unwrap_or_default();
+        let take = |it| self.acceptances.landmarks.take(it, &branch, &self.committee);
         landmarks.into_iter().filter_map(take).map(|it| it.into_inner()).collect()
     }
 
     /// S15: whether `peer` has yet to say if its signer knows of a commit that has replaced this block.
     pub fn may_know_more(&self, peer: ValidatorIndex, kept: &Vote) -> bool {
-        let Acceptances { claims, compared, .. } = &self.acceptances;
+        let Acceptances { claims, landmarks_ends, compared, .. } = &self.acceptances;
         claims.contains_key(&peer)
+            && landmarks_ends.get(&peer) > Some(&self.proven_height())
             && kept.block.height > self.proven_height()
+            && kept.block.rank() > self.sync_info().committed_rank()
             && self.is_first_loss_block_due(kept)
             && compared.get(&peer) < Some(&kept.block.rank())
     }
@@ -184,21 +216,21 @@ impl View {
     /// What a candidate must extend, if its highest block is `certified`. That is this very block, unless a
     /// lost commit has replaced it (S15). It was then never final, and its orders may have been called expired.
     pub fn parent_of_candidate(&self, certified: Vote, chain: &Chain) -> Option<Vote> {
-        let (mut kept, committee) = (certified, &self.committee);
+        if !self.is_first_loss_block_due(&certified) {
+            return Some(certified);
+        }
         // A liar may have kept this QC from the roll call.
         let is_unasked = |peer| self.may_know_more(peer, &certified);
-        if self.acceptances.own.is_some() && committee.members().any(is_unasked) {
+        if self.acceptances.own.is_some() && self.committee.members().any(is_unasked) {
             return None;
         }
-        while self.is_first_loss_block_due(&kept)
-            && kept.block.height > self.proven_height()
-            && self.acceptances.landmarks.replace(kept.block)
-        {
-            let parent = parent_of(chain.get((kept.block.height, kept.block.digest))?);
-            let is_root = parent.0 == committee.root().height;
-            kept = if is_root { Vote::root(committee) } else { chain.get(parent)?.vote() };
-        }
-        Some(kept)
+        let branch = self.unproven_branch(&certified, chain)?;
+        let Some(place) = self.acceptances.landmarks.first_replaced(&branch) else {
+            return Some(certified);
+        };
+        let parent = parent_of(&branch[place]);
+        let is_root = parent.0 == self.committee.root().height;
+        Some(if is_root { Vote::root(&self.committee) } else { chain.get(parent)?.vote() })
     }
 
     /// The draw of a child that marks a loss.
@@ -247,13 +279,14 @@ impl View {
         times.extend(own.as_ref().map(|it| it.voted_until));
         times.sort_unstable();
         let shared = *times.iter().rev().nth(self.committee.one_honest() - 1)?;
-        Some((shared.max(landmarks.time()).max(self.time_by_clock()), times))
+        Some((shared.max(landmarks.time()).max(self.undoubted_time()), times))
     }
 
-    /// The ledger's time may still be ahead after an outage, so its lead is added to the date.
-    fn time_by_clock(&self) -> Timestamp {
+    /// The ledger's time may still be ahead after an outage, so its lead is added to the date. And the
+    /// clocks may have been set back since its highest block.
+    fn undoubted_time(&self) -> Timestamp {
         let kept = self.safety.certified();
-        self.clocks.date + kept.timestamp.since(kept.date())
+        kept.timestamp.max(self.clocks.date + kept.timestamp.since(kept.date()))
     }
 
     /// The latest deadline of an order in a lost block, if those have `reached` this time. A lost

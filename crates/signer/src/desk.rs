@@ -86,10 +86,13 @@ impl Desk {
                 (Request::Keep(epoch, commit), key) => {
                     let record = (network, *epoch, Commit::clone(commit));
                     // A failure would close the connection, and cost votes.
-                    if let Some(Err(error)) = key.map(|_| self.landmarks.lock().keep(&record)) {
-                        tracing::warn!(%error, "cannot keep a commit");
-                    }
-                    replies.push(Reply::Signatures(Vec::new()));
+                    replies.push(match key.map(|_| self.landmarks.lock().keep(&record)) {
+                        Some(Err(error)) => {
+                            tracing::error!(%error, "cannot keep a commit");
+                            Reply::Signatures(Vec::new())
+                        }
+                        _ => Reply::Kept(Vec::new()),
+                    });
                 }
                 (Request::Kept(epoch, first), _) => {
                     let page = self.landmarks.lock().page(network, *epoch, *first);

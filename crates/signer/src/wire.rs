@@ -48,7 +48,7 @@ pub enum Request {
     LeftOut,
     /// Sign this for a block that is final, if the mark is that of an accepted loss in this epoch (S12).
     SignFinal(Epoch, CommitVote),
-    /// Keep this commit, in case the network loses it (S15).
+    /// Keep this commit, in case the network loses it (S15). Only [`Reply::Kept`] says that it has.
     Keep(Epoch, Box<Commit>),
     /// Tell the kept commits of this epoch and later ones, from this number on.
     Kept(Epoch, u64),

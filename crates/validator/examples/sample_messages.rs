@@ -118,7 +118,7 @@ impl Story {
             leader_round_trip_us: Some(90_000),
             asks_for_closing: true,
         };
-        let claim = ordering::Claim { voted_until: START, landmarks: Vec::new() };
+        let claim = ordering::Claim { voted_until: START, ..Default::default() };
         let messages = [
             Ordering::Proposal(Proposal { ticket: Some(proposal.signature), ..proposal.clone() }),
             Ordering::Vote(self.signed(vote)),

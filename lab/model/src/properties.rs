@@ -1,7 +1,6 @@
 //! What must hold in every state, and what the search must come upon in some.
 
 use stateright::{Expectation, Property};
-use tidewater_ordering::is_replaced;
 
 use crate::block::Block;
 use crate::world::{Validator, World};
@@ -23,19 +22,6 @@ pub fn all() -> Vec<Property<Search>> {
                 let passes_over =
                     |it: &Block| it.round() > last.round() && it.parent().rank() < last.rank();
                 is_plain(search) && world.blocks().iter().any(passes_over)
-            })
-        }),
-        // S15. A commit tells of each certified block whether it can be final.
-        Property::always("a commit replaces just what it conflicts with", |search, world| {
-            !holds_for_final(search, world, |last, certified| {
-                let conflicts = |it: Block| !last.extends(it) && !it.extends(last);
-                is_plain(search)
-                    && certified.iter().any(|&it| is_replaced_by(last, it) != conflicts(it))
-            })
-        }),
-        Property::sometimes("a commit replaces a certified block", |search, world| {
-            holds_for_final(search, world, |last, certified| {
-                certified.iter().any(|&it| is_replaced_by(last, it))
             })
         }),
         Property::sometimes("commit after a handover", |search, world| {
@@ -88,12 +74,6 @@ fn holds_for_final(
 /// In the other searches a validator may forget its QC, or a rule is broken.
 fn is_plain(Search(bounds): &Search) -> bool {
     bounds.faults == Faults::Traitor && bounds.flaw.is_none()
-}
-
-/// Whether the commit of `last` and its ancestors would keep a loss block from extending `block`.
-fn is_replaced_by(last: Block, block: Block) -> bool {
-    let finals = std::iter::successors(Some(last), |it| Some(it.parent()));
-    is_replaced(block.vote().block, finals.take(last.height() as usize).map(|it| it.vote().block))
 }
 
 fn has_voted_twice(Validator { votes, .. }: &Validator) -> bool {

@@ -8,3 +8,4 @@ pub(crate) mod loss_inquiry;
 mod lost_handover;
 pub(crate) mod reception;
 pub(crate) mod standstill;
+pub(crate) mod unkept;

@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use tidewater_protocol::{
     Block, BlockRef, Commit, CommitCertificate, Height, QuorumCertificate, Recipients, SignerSet,
-    Uptime, ValidatorIndex, Verified, Vote,
+    Uptime, ValidatorIndex, Verified,
 };
 
 use self::chain::KEPT_BLOCKS;
 pub(crate) use self::chain::{BatchKey, BlockKey, Chain, Gap, key_of, parent_of};
 use self::fetcher::BlockFetcher;
-use crate::landmarks::landmark_in;
+use crate::landmarks::{landmark_at_start, landmark_in};
 use crate::outbox::Outbox;
 use crate::timing::MAX_UNCERTIFIED;
 use crate::view::View;
@@ -42,6 +42,8 @@ pub(crate) struct BlockStore {
     restored_up_to: Height,
     /// After an accepted loss, a certificate of this epoch may be for an undone block (S11).
     pub may_meet_undone: bool,
+    /// What the start has found for the signer to keep (S15).
+    unoffered: Option<Commit>,
 }
 
 impl BlockStore {
@@ -56,6 +58,7 @@ impl BlockStore {
             proofs: proofs.map(|proof| (proof.statement.0.height, proof.clone())).collect(),
             restored_up_to: heights.max().unwrap_or_default(),
             may_meet_undone: !restored.roll_call.is_empty(),
+            unoffered: landmark_at_start(restored, view.committee.root().height),
             ask_for_help_at: None,
             rejoined_at: None,
         };
@@ -192,6 +195,7 @@ impl BlockStore {
 
     /// Commits all that is proven and here.
     pub fn commit(&mut self, view: &View, out: &mut Outbox) {
+        self.unoffered.take().into_iter().for_each(|it| out.push(Action::Keep(it)));
         while let Some((height, proof)) = self.proofs.pop_first() {
             let is_new = height > self.chain.committed().height;
             if is_new && !self.commit_through(proof.clone(), view, out) {
@@ -217,8 +221,9 @@ impl BlockStore {
         }
         let last = self.chain.committed();
         let last = self.chain.get((last.height, last.digest)).map(|it| it.vote());
+        let last = last.filter(|it| it.block.height > view.committee.root().height);
         let commit = Commit { blocks: self.chain.commit(tip.height), proof };
-        let landmark = landmark_in(&commit, &last.unwrap_or_else(|| Vote::root(&view.committee)));
+        let landmark = landmark_in(&commit, last);
         landmark.into_iter().for_each(|it| out.push(Action::Keep(it)));
         if view.safety.fence().is_some_and(|fence| tip.round > fence) {
             self.rejoined_at.get_or_insert(tip.height);

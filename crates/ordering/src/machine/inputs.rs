@@ -241,7 +241,7 @@ impl Ordering {
             leader_round_trip_us: self.view.leader_round_trip().and_then(microseconds),
             asks_for_closing: self.timeouts.has_anyone_given_up(),
         };
-        let answer = match self.view.claim_after_loss() {
+        let answer = match self.view.claim_after_loss(self.blocks.chain()) {
             Some(claim) => Message::PongAfterLoss(pong, claim),
             None => Message::Pong(pong),
         };
@@ -252,7 +252,7 @@ impl Ordering {
         if !self.view.peers.on_pong(from, &pong, self.view.now) {
             return;
         }
-        let learned = self.view.on_claim(from, claim, pong.sync_info.certified_rank());
+        let learned = self.view.on_claim(from, claim, self.blocks.chain());
         learned.into_iter().for_each(|it| self.out.push(Action::Keep(it)));
         if self.view.acceptances.withdraw_if_answered(&self.view.committee) {
             self.roll_call.call_off();

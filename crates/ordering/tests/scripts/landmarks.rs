@@ -67,6 +67,10 @@ fn crash_all(network: &mut Network) -> Vec<Disk> {
 /// Only member 0 gets QCs for the last blocks. The others replace those after `outage`, and for
 /// `troubled` none of their elections commits.
 fn replaced(size: usize, outage: Duration, troubled: Duration) -> Loss {
+    replaced_and(size, outage, troubled, |_| {})
+}
+
+fn replaced_and(size: usize, outage: Duration, troubled: Duration, then: fn(&mut Network)) -> Loss {
     let mut network = Network::local(size);
     network.load(&network.everyone(), ms(2_000));
     network.meddle(|letter| {
@@ -86,6 +90,7 @@ fn replaced(size: usize, outage: Duration, troubled: Duration) -> Loss {
     network.heal();
     network.within(ms(30_000), Network::have_all_rejoined);
     network.order_within(ms(10_000), 1);
+    then(&mut network);
     Loss::back_to(network, disks)
 }
 
@@ -183,6 +188,60 @@ fn s15_a_liar_undoes_no_block_by_a_forged_commit_or_by_one_that_agrees() {
     });
     assert!(loss.certified.0 > proven as u64);
     assert_eq!(loss.count_left_out(), 0);
+}
+
+/// An undone epoch had the same number and keys, and was dated later. Its commits verify.
+#[test]
+fn s15_a_commit_of_another_chain_undoes_no_block() {
+    let mut undone = Network::unstarted(tidewater_testkit::TestNetwork::new(4));
+    undone.run(ms(3_600_000));
+    let mut undone = undone.started();
+    for _ in 0..3 {
+        crash_all(&mut undone);
+        undone.everyone().into_iter().for_each(|index| undone.start(index));
+        undone.within(ms(10_000), Network::have_all_rejoined);
+    }
+    // Those of its own root's children would name ours too, which no other epoch's can.
+    let mut foreign = undone.node(0).landmarks.clone();
+    foreign.retain(|it| it.blocks[0].height() > Height(1));
+    assert!(foreign.iter().any(|it| it.tip().round.0 > 4));
+
+    let mut network = Network::local(4);
+    network.load(&network.everyone(), ms(2_000));
+    network.meddle(|letter| letter.is_lost = matches!(letter.message, Message::CommitVote(_)));
+    network.load(&network.everyone(), ms(300));
+    let disks = crash_all(&mut network);
+    network.nodes.iter_mut().for_each(|it| it.landmarks.extend(foreign.clone()));
+    let (proven, mut loss) = (network.log.len() as u64, Loss::back_to(network, disks));
+    loss.accept(&[], &[0, 1, 2, 3]);
+    assert!(loss.certified.0 > proven);
+    assert_eq!(loss.count_left_out(), 0);
+}
+
+#[test]
+fn s15_a_start_offers_the_signer_an_election_that_it_may_have_missed() {
+    let mut loss = replaced_and(4, ms(0), ms(0), |network| {
+        crash_all(network);
+        network.nodes.iter_mut().for_each(|it| it.landmarks.clear());
+        network.start(1);
+        network.run(ms(100));
+    });
+    loss.accept(&[], &[1]);
+    assert!(loss.count_left_out() > 0);
+}
+
+#[test]
+fn s14_a_lone_claim_counts_from_the_kept_block_if_the_clocks_are_behind_that() {
+    let (mut network, lead) = (Network::local(4), Duration::from_secs(3 * 86_400));
+    crash_all(&mut network);
+    network.everyone().into_iter().for_each(|it| network.node_mut(it).clock_lag = lead);
+    let claim = network.now + ms(3_600_000);
+    let time_of = |index| if index == 1 { claim } else { Default::default() };
+    accept_with(&mut network, &[], |it| Acceptance {
+        voted_until: time_of(it),
+        ..Acceptance::default()
+    });
+    assert!(wait_for_loss_block(&mut network).timestamp() > claim);
 }
 
 #[test]

@@ -18,7 +18,7 @@ use tidewater_validator::{Action, Input, Machine, Message, Status};
 
 use super::loss_blocks::{accept_at_all, amend, back_up_homes, stop_all};
 use super::operators::Operators;
-use crate::harness::{Testnet, payer, wait_until};
+use crate::harness::{Testnet, get, payer, wait_until};
 use crate::losses::{has_receipt, pay};
 
 const OTHERS: [usize; 3] = [1, 2, 3];
@@ -392,4 +392,23 @@ fn h11_a_member_that_has_just_been_cut_off_gives_no_void_receipt() {
     pay(&testnet, 1);
     let is_given = has_receipt(&testnet, 0, &void);
     assert!(!is_given, "it gives a void receipt");
+}
+
+#[test]
+fn s15_a_commit_is_sent_until_the_signer_has_it_and_nothing_is_called_expired_meanwhile() {
+    let mut testnet = Testnet::running(1);
+    let folder = testnet.mark_path(0).with_file_name("signer.commits");
+    let passed = testnet.now();
+    let order = payer().sign(&TransferOrder { deadline: passed, ..testnet.order() }).unwrap();
+    testnet.stop(0);
+    _ = fs::remove_dir_all(&folder);
+    fs::write(&folder, "").unwrap();
+    testnet.start(0, Hooks::default());
+    pay(&testnet, 0);
+    let path = format!("/v1/transfers/{}", order.id());
+    let is_expired = || get(testnet.configs[0].api.listen, &path).1.contains("expired");
+    assert!(!holds_within(Duration::from_secs(2), is_expired));
+    fs::remove_file(&folder).unwrap();
+    wait_until("it is called expired", is_expired);
+    assert!(fs::read_dir(&folder).unwrap().next().is_some());
 }
