@@ -39,17 +39,18 @@ A or B adds nothing to C. We had expected most of B, and did not trace why it do
 **A second cause lies behind the first.** With C alone and syncs of 2 s, elections succeed, but each leader is deposed within about ten seconds. With C and D one leader stays, and commits go on from second 34 to the end.
 Yet clients are told `behind` by the thousand. By our reading that is C5: a commit counts from its block's date, and these come too long after it.
 
-**Fix.** It has four parts. [The design](../waiting-for-slow-voters.md) has the options and the figures.
+**Fix.** It has five parts. [The design](../waiting-for-slow-voters.md) has the options and the figures.
 
 - L13: a late commit is waited for up to 6.75 s a step, unless a member whose vote is missing complains.
 - L5: a validator that has not voted follows the candidate that half have voted for. Its own may be better, and have come too late for the others.
 - C5: a commit that a quorum's pongs show to be the newest keeps a validator ready, however old its block is. H11 still goes by the date.
+- L4: a round that lacks a quorum without those that have given it up is complained of after 750 ms, however slow one is. A needed member that restarts gives up two rounds, and the slow one waited each out at its own pace: 15.5 s without a receipt at syncs of 1.2 s, and now 7.4 s.
 - One sync of a signer's mark serves all pledges that wait. It served 16, and a validator makes 25 a second, so from about 0.6 s a sync its backlog grew to 16 syncs, unseen while nobody needed it.
   Only real processes showed this, since a simulated signer has no queue: with the first three parts, syncs of 1 s still stopped receipts for 24.6 s.
 
 On real processes the longest gap fell from 29 s to 5.4 s with syncs of 0.6 s, and from 24 s to 8.3 s with 1 s. The machine was shared.
 
-**Tests.** `p6_receipts_go_on_with_one_slow_disk_and_one_crash` has lost its mark. New are the one beside it, ordering's `slow_voters.rs`, `one_sync_serves_all_that_has_queued_behind_the_last`, and `c5_a_slow_quorums_commits_keep_a_validator_ready_but_are_no_witness`.
+**Tests.** `p6_receipts_go_on_with_one_slow_disk_and_one_crash` has lost its mark. New are the two beside it, ordering's `slow_voters.rs`, `one_sync_serves_all_that_has_queued_behind_the_last`, and `c5_a_slow_quorums_commits_keep_a_validator_ready_but_are_no_witness`.
 
 **What is left.** A payment takes three to six of the slow member's syncs, so from 2 s each a gap can pass 10 s, although no round fails. And f liars that complain can still depose a leader beside a member whose syncs take over a second, as in [limits-19](limits-19-feigned-dissent.md).
 

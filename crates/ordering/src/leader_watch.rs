@@ -60,6 +60,8 @@ pub(crate) struct LeaderWatch {
     complaints: BTreeMap<ValidatorIndex, (Round, Uptime)>,
     /// Since when the leader should have known that someone gave up the round.
     closing_owed_since: Option<Uptime>,
+    /// Since when those who have given it up leave no quorum among those who answer.
+    short_of_voters_since: Option<Uptime>,
     /// Whose proofs against the leader have been or are being checked.
     accusers: SignerSet,
     has_equivocated: bool,
@@ -188,7 +190,8 @@ impl LeaderWatch {
         let recently = view.timing.leader_timeout();
         let is_rejected = complainers(&self.complaints, recently * 3 / 2, view).count()
             >= view.committee.one_honest();
-        if is_stalled
+        if self.is_short_of_voters(findings, view, out)
+            || is_stalled
             || is_overdue
             || self.is_round_held_open(findings, view, out)
             || has_resigned
@@ -306,6 +309,21 @@ impl LeaderWatch {
         };
         is_unanimous(findings, view)
             || (view.timing.is_patient() && !lacks_quorum(findings, view, is_waiting))
+    }
+
+    /// Whether only a later round can have a quorum, as when a needed member has restarted. Neither
+    /// our own slowness nor a long block interval is a reason to wait then.
+    fn is_short_of_voters(
+        &mut self,
+        findings: Findings<'_>,
+        view: &View,
+        out: &mut Outbox,
+    ) -> bool {
+        let is_short = view.timing.is_quorum_in_reach() && lacks_quorum(findings, view, |_| true);
+        self.short_of_voters_since =
+            is_short.then(|| self.short_of_voters_since.unwrap_or(view.now));
+        let timeout = view.timing.config().leader_timeout;
+        self.short_of_voters_since.is_some_and(|since| out.is_due(since + timeout))
     }
 
     /// Whether the leader keeps out a validator that can vote again only in a later round (L8).

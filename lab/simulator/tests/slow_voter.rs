@@ -31,6 +31,14 @@ fn p6_receipts_go_on_with_one_slow_disk_and_one_crash() {
     assert!(gap < limit, "no receipt for {gap:?}");
 }
 
+/// The member that restarts gives up two rounds, and the slow one must not wait those out at its own pace.
+#[test]
+fn p6_they_do_so_if_another_needed_member_restarts() {
+    let restart = "[[fault]]\nkind = 'crash'\nwho = [0]\nat_s = 20\nfor_s = 1\n";
+    let gap = gap(&[&SLOW_DISK.replace("2000", "1000"), CRASH, restart]);
+    assert!(gap < Duration::from_secs(10), "no receipt for {gap:?}");
+}
+
 #[test]
 fn p6_they_do_so_if_the_leader_crashes_or_a_liar_only_answers_pings() {
     let leader = CRASH.replace("[3]", "'next-leaders:1'");
