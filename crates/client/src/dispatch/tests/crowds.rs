@@ -39,7 +39,10 @@ fn f16_an_overload_is_noticed_although_receipts_come_only_every_two_seconds() {
     let (batch_interval_ms, block_interval_ms) = (2_000, 2_000);
     let parameters =
         Parameters { batch_interval_ms, block_interval_ms, ..Parameters::for_committee_of(4) };
-    let world = crowd(&parameters, 500, |it| it.block_interval_ms = 2_000);
+    let world = crowd(&parameters, 600, |it| {
+        it.block_interval_ms = 2_000;
+        it.offer(2, 10_000);
+    });
     let settled =
         world.failed_at_ms.iter().filter(|(number, _)| (15_000..35_000).contains(*number));
     let longest_ms = settled.map(|(number, at_ms)| at_ms - world.submitted_at_ms[*number]).max();
