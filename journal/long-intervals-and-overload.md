@@ -98,3 +98,11 @@ The order of the backlog alone, among 16 that are offered 1.3 times their capaci
 ## What stands in the way
 
 The run among 100 cannot pass on eight vCPUs. Its easy load is 8,000 a second, and those carry about half of that, so waits are never normal.
+
+## Other limits that we tried
+
+| case | result |
+|---|---|
+| 20,480 clients, each on a connection of its own, pay twice within 22 s at a validator that allows 2,048. | All 40,960 were paid, at a p99 of 0.33 s, and other payments had 0.11 s. In a first run, beside simulations on the same cores, a third were paid. Our guess: once over 2,048 wait for receipts, each new connection ends one of those. |
+| With a third down, one survivor's syncs take 600 ms longer. | Simulated, 13 validators carry about 90,000 of 150,000 a second meanwhile. Wider windows and forgiving that latency gained nothing. By its numbers the cause is the 64 MiB that may be unsynced: two syncs of 0.6 s pass 56 MB/s. |
+| `needed-moving` among 31 (spells-1) | A cycle of up to 3 s at needed members, and a first window three times as large, left the p99 at 6 to 13 s in three seeds. Forgiving slow writes sooner gave 6.8 s against 10.7 in those seeds, and 10.4 against 8.2 in four fresh ones. |

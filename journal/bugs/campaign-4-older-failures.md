@@ -80,3 +80,9 @@ The look-ups are marked as [known-19](known-19-look-ups-on-starved-cores.md). Th
 
 **On the release, 2ddc45d4,** the overload among 100 on 8 vCPUs no longer broke P6: its longest gap was 6.4 s. It carried 3,252 a second of the easy load of 8,000, so it never recovered. Goodput was 61% of that, 21% of the transfers got no answer, and one client waited 18 s. That verdict has a mark beside the old one.
 `starved-dead-leader-300` acked everything with a p99 of 30 s, but failed in a new way: at the end, validator 201 had all blocks and still called itself behind. The checker files that under P2, which no mark may excuse. A run takes 20 minutes and 19 GB, and we have not traced it.
+
+## The overload among 100, traced
+
+Transfers got no answer because they were accepted and then ordered too late. The controller's times grew with the intervals, and the SDK missed the overload. [Both are mended](../long-intervals-and-overload.md).
+In the simulator that took the share without an answer from 28% to 2%, and on slower hosts from 12% to about 4%. The limit is 1%, so this stays open.
+The campaign's marks of `overload` are deleted. They had excused a client's wait of any length, or a verdict that no run has given since.

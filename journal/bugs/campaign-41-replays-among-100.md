@@ -66,3 +66,19 @@ With an outage of 4 s, `--slower 1.5` and 25 s, the failures are mostly those se
 We left the last row out, since we had not run it under overload.
 
 **On the release, 2ddc45d4,** one run on an idle Xeon held: 99.98% were acked, and no client waited over 5.9 s.
+
+## One more attempt
+
+We ran it among 31 in the simulator, with deadlines of 15 s and `--slower 2.2` or 2.5. In a trace, every failed transfer was sent from 3 to 7 s, and all but two ended as past their deadlines.
+By the rules, one that a liar takes at 3 s is late at 7 s, overtaken at 9 s and moved at 10 s. So its second attempt meets the crash at 12 s, and the network returns after its deadline.
+
+| change in the SDK | acked, seeds 1 to 4 | seeds 5 to 12 |
+|---|--:|--:|
+| none | 98.89% | 99.84% |
+| new transfers leave a validator after 0.6 timeouts | 99.84% | 99.68% |
+| a timeout of 1.5 times the intervals, not 2 | 99.78% | |
+| a quarter of F8's grace | 99.51% | |
+| a last chance goes to three validators | 99.04% | |
+| validators that have delivered are trusted with 1,024 repeats | 98.88% | |
+
+The best change on the first seeds lost on fresh ones, so we kept none. The two columns also differ in `--weight`, 8 and 16.

@@ -1,6 +1,6 @@
 # known-33: overload among 16 can halve the goodput
 
-**Still open, and mended in part.** The fault campaign (`git show 57083689:results/faults/16-validators-52f5ae93.md`) found it, on 8 shared vCPUs.
+**Still open, and mended in part.** [The last section](#traced-again) is the present state. The fault campaign (`git show 57083689:results/faults/16-validators-52f5ae93.md`) found it, on 8 shared vCPUs.
 
 **How it showed.** Goodput was 54% of the capacity, where the limit is 90%. 6,272 of 437,797 transfers got no answer, and waits were normal only after 16 s.
 
@@ -37,3 +37,11 @@ It stays until the run has held several times on an idle machine.
 One run of `scripts/campaigns/overload` missed only "a true capacity", so the mark stays.
 
 **On the release, 2ddc45d4,** one run answered every transfer and had normal waits after 2 s. It missed only its goodput: 76% of a capacity of 19,052, since the first 6 s of the burst carried about half. That verdict has a mark of its own.
+
+## Traced again
+
+[Without noise](../long-intervals-and-overload.md#where-the-cpu-goes-among-16), the burst carries 94% of the capacity or more, and the CPU goes to blocks and transfers, not to refusals. Both marks in the fault campaign are deleted.
+Our real runs cannot confirm that. Two whole campaigns, before and after, had a goodput of 126% and 140%, and so missed "a true capacity". The second also needed 16 s for normal waits. In single runs beside it, the machine's host took up to 29 of its 32 cores, and throughput fell in just those seconds.
+
+**What stays** is in the controller's model, whose two loosened limits are back. That of 0.6 s holds. That of 90% in every second on a trip of 2 s does not: a window is then used in one wave, and the worst second carries 21%.
+`d2_a_trip_of_two_seconds_still_carries_most` is marked for it. A cycle that may exceed the horizon reached 90% only after about 25 s, so we left it out.

@@ -76,3 +76,10 @@ The validators then carried 1,600 to 2,300 of the 4,000 that were offered, so th
 A fresh seed of the small case carried 3,776 in place of 1,920, and held, with a p99 of 6.8 s. We have not traced the seeds that still fail.
 
 **The small case now holds** in all 20 seeds, and has lost its mark. [The run among 100 still fails](../withholders-and-readers.md#the-campaigns).
+
+## `starved-liars-100` is worse than its mark
+
+At e1801c09, seed 0 left 37% without a receipt, and had none for 30 s. With [the cycle](../long-intervals-and-overload.md), it has 40% and 34 s.
+In a trace the windows stay nearly whole: the share is over 0.9, and the wait under 0.7 s. But a batch takes 12 s to be ordered, so they are full. The hosts are full too, two thirds of each with its client, its tunnel and their packets, and the SDKs' copies add 12% of repeats.
+During the stop, honest authors have 8 to 10 batches unordered, and every quorum needs all of them. One that seems honest, validator 3, reads its pushes 26 s late while its checks hardly wait. That looks like [swamped-1](swamped-1-old-pushes-before-fresh-ones.md), and is not proved.
+`--validators 31 --slower 5` shows waits of 30 s in under a minute. There a steeper pace, later bundles and a larger first window each changed the rate by under 7%, in three seeds.

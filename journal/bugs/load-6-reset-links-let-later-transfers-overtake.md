@@ -15,6 +15,15 @@ Nothing promises an order among transfers that wait together, and such a network
 
 **Fix.** When a link returns, an author pushes its oldest unordered batches again, as many as a bundle holds (D10). A batch then needs one crossing of each link, where a bundle needs four. A peer gets that once in a step at most, and a known liar never.
 
-**Tests.** `a_push_that_a_broken_link_has_lost_is_sent_again_when_the_link_returns`, and `d10_a_peer_that_keeps_connecting_gets_no_stream_of_copies`. **We did not repeat the runs behind the relays,** which were made by hand, so we do not know how many of the 300 are paid now.
+**Tests.** `a_push_that_a_broken_link_has_lost_is_sent_again_when_the_link_returns`, and `d10_a_peer_that_keeps_connecting_gets_no_stream_of_copies`.
 
 **Cost.** Up to eight batches from each author for each new connection, also if the first copies had arrived.
+
+**Run again,** with new relays and 200 transfers, once each:
+
+| reads reset | paid | longest wait | the others |
+|---|--:|--:|---|
+| 5% | 192 | 8.6 s | refused as "behind" |
+| 15% | 7 | 6.5 s | 143 refused as "behind", and 50 ended as "behind" or "pending" |
+
+So 5% is within P6 now. At 15% the cause is no longer lost pushes: only 16 blocks were committed in the whole run, against 120. A connection then lasts for seven reads in the mean, and its handshake needs several of those.

@@ -14,3 +14,6 @@ The label had become stickier, which may be why the seed passed before.
 SDKs that can reach another validator lose only a trip.
 It stays open, and `a_bank_that_reaches_only_a_member_that_lags_is_served` is marked. Since [a lag has no bound](../the-past-on-spare-time.md), that can last as long as the heavy load does. To serve such a bank, the member would have to pass on receipts that it has not computed.
 The other half is mended by the same design: if liars sign no results while too many lag, authors take no more load after two horizons, and the laggards catch up.
+
+**Why no small fix works.** We read the code again, and built nothing. Three rules refuse such a bank: D21, a lag of over 3 s (C5), and being slower than most. Lifting all three would get its transfers paid, but with no answer, since a receipt needs the member's own execution.
+That is worse than an open refusal. The member must ask a peer for the receipt and verify it as a client would, which takes a new message between validators.

@@ -10,4 +10,6 @@ Taking it also moved the fair queue's clock by that much. An author that was wai
 
 **Tests.** `d6_a_false_weight_takes_no_room_from_other_authors` and `d6_a_false_weight_does_not_put_an_accomplice_first_for_good`.
 
+The seed holds too.
+
 **Cost.** None.
