@@ -56,3 +56,7 @@ A reply of commits is 1 MiB, and had 700 ms. So under 12 Mbit/s every reply time
 | **no request at all while over f owe** | 6 of 6 |
 
 **Tests.** That test, and `c4_a_member_that_can_be_spared_asks_for_no_more_copies_while_over_f_peers_owe_one`.
+
+**Still open among more members.** Among ten, on the same link, the join ended in none of three seeds, and `e14_so_does_one_of_ten` is marked. In a trace, state got under 1 MB in 20 s.
+The joiner still follows the chain, whose blocks are larger there, and asks about ten times a second for descriptions, which are hedged as the chain's replies were. Neither is tried yet: to bound those in the same way, and to let the chain rest during a join. The second would make a joiner slow to return if it is suddenly needed.
+The window of parts also still collapses in the model at 3 MiB/s.

@@ -21,3 +21,18 @@ But an hour (`git show 57083689:results/old-history.md`) rose by 12%, and half a
 **No bug:** the connector never deletes its orders. They take disk and no memory, and no promise bounds its database. It must keep a row for each reference anyhow, to pay that once for ever, and only its orders know the rejections from before version 6.
 
 **On the release, 2ddc45d4,** an hour rose by 12% again: about 223 MB from minute 10 to 45, 241 from then to 55, and 273 in the last five, when a hundred other validators shared its cores. Forty minutes at 57083689 stayed between 220 and 236 MB from minute 14 on.
+
+**The heap does not grow; what the allocator keeps does.** We ran the soak with one validator built for the system's allocator, under jemalloc's profiler, beside three usual ones. Its live heap stayed between 15 and 24 MB from minute 6 to 48, through the handover, and no caller's share grew.
+The anonymous memory of the usual three went from 190 MB in minute 5 to 245 in minute 15, and to between 250 and 290 from minute 25 on. That of the profiled one stayed near 110 MB from minute 10 on.
+
+A second soak gave each validator another delay before freed memory is returned. The handover was in minute 12, and other tests overloaded the cores from about minute 18.
+
+| `MIMALLOC_PURGE_DELAY` | minute 6, MB | minute 15 | minute 33 |
+|---|--:|--:|--:|
+| 0 | 72 | 92 | 110 |
+| 1 s | 100 | 149 | 158 |
+| 10 s | 151 | 198 | 238 |
+| 60 s, our default | 195 | 225 | 331 |
+
+So most of that memory is free, and waits for its return. It rises in steps, at a handover and under overload, at every delay. Even with no delay it does not come back, which we take for fragmentation across 50 threads, but have not shown.
+A shorter delay halves the level, but does not flatten it, and [costs CPU](../fewer-copies-and-wake-ups.md). We changed nothing, so the soak can still fail its 10%.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_protocol::{Governance, GovernanceEntry};
-use tidewater_validator::Input;
+use tidewater_validator::{Input, Readiness};
 
 use super::Stop;
 use crate::ValidatorKeys;
@@ -30,6 +30,11 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
             {
                 declare_at = now + DECLARATION_GAP;
             }
+        } else if declare_at <= now && is_lagging_member(parts) {
+            let governance = reader.governance();
+            if governance.epoch() == seat.committee.epoch() && declare(parts, &governance) {
+                declare_at = now + DECLARATION_GAP;
+            }
         }
         note_undone_handovers(parts, &seat);
         parts.signer.offer_landmark(&seat);
@@ -43,6 +48,13 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
         }
         was_member = seat.is_member() || (was_member && !has_new_block);
     }
+}
+
+/// H7: such a member may never catch up, and its keys may be a thief's. So it declares its own change of
+/// keys all the same. It declares nothing else, since it is neither whole nor to be counted on.
+fn is_lagging_member(parts: &Parts) -> bool {
+    let readiness = parts.queries.progress.borrow().status.readiness;
+    readiness == Readiness::Behind && parts.queries.hears_commits() && parts.seat().is_member()
 }
 
 /// Makes the declarations that are due from any of our keys (H7), and says whether there were any.
