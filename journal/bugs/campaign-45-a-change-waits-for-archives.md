@@ -19,4 +19,4 @@ But the seeds also wipe and restore members in turn, each as soon as all are who
 
 The rest is the wipes. Each begins within 0.1 s of the last one's end, and an amendment waits for every member unless the operators go without it.
 
-**The check now.** An amendment's time stands still while fewer than a quorum can reach their archives. It does not begin again, as it does after other hindrances, and the operators give nothing up. The campaign's mark is gone.
+**The check now.** A pending amendment's time stands still while fewer than a quorum can reach their archives. It does not begin again, as it does after other hindrances, and the operators give nothing up. A reviewer found that it stood still for changes of keys too, and for a draft that was not accepted yet. It no longer does. The campaign's mark is gone.

@@ -7,7 +7,7 @@
 **Cause.** A member votes for its own candidate, which has its own time. Its signer noted the time of every vote, for good. [tide-3](tide-3-one-wrong-clock-moves-the-ledgers-time.md) had mended only the clock of the day of the recovery.
 
 **Fix (S14).** A signer notes only the time of a certified block: one for which it signs both votes, or the parent of a vote. Nothing else can have been executed.
-At a start it still takes the mark's last vote, which a power cut may have kept from the file. But it does so only within four minutes of the file's time, and syncs any step of over two.
+At a start it still takes the mark's last vote, which a power cut may have kept from the file. But it does so only within four minutes of the file's time, and syncs any step of over two. `give-up-mark` syncs the file too.
 
 **Test.** `s14_only_a_certified_block_moves_the_time_also_across_a_restart`.
 

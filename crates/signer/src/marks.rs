@@ -143,6 +143,8 @@ impl Marks {
 
     /// Makes every mark lost (S8). That is always safe, and no request can do it.
     pub fn give_up(&mut self) -> io::Result<()> {
+        // No mark makes up for its last writes from now on.
+        self.time.write(true);
         self.loss = rand::random();
         self.newest = self.newest.lost(self.loss);
         self.sync()

@@ -12,6 +12,8 @@ use borsh::BorshDeserialize;
 use tidewater_ordering::{Pledge, RecentVotes};
 use tidewater_protocol::{Digest, Epoch, NetworkId, Timestamp, codec};
 
+use crate::files::sync_name;
+
 const FILE: &str = "signer.time";
 /// The file trails the votes of an epoch by less than this, which a loss block's margin covers.
 const STEP: Duration = Duration::from_secs(1);
@@ -66,14 +68,15 @@ impl TimeFile {
         }
     }
 
-    fn write(&self, syncs: bool) {
+    pub(crate) fn write(&self, syncs: bool) {
         let Some(record) = &self.record else { return };
         let bytes = codec::encode(&(record, Digest::of(FILE, record)));
         let file =
             File::options().write(true).create(true).truncate(false).mode(0o600).open(&self.path);
         let write = |file: File| {
-            file.write_all_at(&bytes, 0)
-                .and_then(|()| if syncs { file.sync_data() } else { Ok(()) })
+            file.write_all_at(&bytes, 0).and_then(|()| {
+                if syncs { file.sync_data().and_then(|()| sync_name(&self.path)) } else { Ok(()) }
+            })
         };
         if let Err(error) = file.and_then(write) {
             tracing::warn!(file = %self.path.display(), %error, "cannot note the last vote");

@@ -14,7 +14,7 @@ use tidewater_storage::{Error, Store};
 use super::check::{Depth, Verdict, check, home_of};
 use super::{GIVE_WAY_AFTER, reads_back};
 use crate::checkpoint::Checkpoints;
-use crate::doubts::Cause;
+use crate::doubts::{Cause, Doubts};
 use crate::recovery::Start;
 use crate::shared::{Shared, unless_fatal};
 use crate::{OpeningCheck, replay};
@@ -41,7 +41,13 @@ pub(super) struct Remaker {
 impl Remaker {
     pub fn new(shared: &Shared, start: &Start) -> Self {
         let (quiet_since, judge_replay_at, judge_opening_at) = Default::default();
-        let (tried, can_read_opening) = (shared.doubts.lost(), start.can_read_opening.clone());
+        let (mut tried, can_read_opening) = (shared.doubts.lost(), start.can_read_opening.clone());
+        // A start goes back to the archive for a chunk only if it is asked to.
+        let Shared { store, history, checkpoints, .. } = shared;
+        if !Doubts::must_replay(store) {
+            let has_way = |id| way_to_remake(store, history, checkpoints, id).is_some();
+            tried.retain(|&id| id.kind != FileKind::Chunk || has_way(id));
+        }
         Self { tried, quiet_since, judge_replay_at, judge_opening_at, can_read_opening }
     }
 

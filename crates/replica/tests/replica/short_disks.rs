@@ -94,8 +94,22 @@ fn w17_a_short_disk_keeps_two_checkpoints_once_the_chunks_are_read() {
 /// As an earlier release has left some folders. The archive has every earlier chunk, and a checkpoint.
 #[test]
 fn w17_a_chunk_is_made_again_although_the_checkpoint_before_it_is_gone() {
+    assert_mends_itself(without_the_checkpoint_before_a_spoiled_chunk(&History::new()));
+}
+
+#[test]
+fn w17_so_it_is_if_the_damage_was_noted_before_a_restart() {
     let history = History::new();
-    let mut rig = with_a_trimmed_log(&history);
+    let mut rig = without_the_checkpoint_before_a_spoiled_chunk(&history);
+    let nobody = Rig::at(&history, 0);
+    (0..12).for_each(|_| _ = rig.supply(&nobody));
+    assert!(!rig.is_restartable);
+    rig.store.sync().unwrap();
+    assert_mends_itself(rig.after_power_loss(0));
+}
+
+fn without_the_checkpoint_before_a_spoiled_chunk(history: &History) -> Rig<'_> {
+    let mut rig = with_a_trimmed_log(history);
     let chunks = [(); 3].map(|()| next_chunk(&mut rig));
     spoil(&rig, chunks[0]);
     let first = rig.cuts()[chunks[0].number.0 as usize].first_height;
@@ -104,5 +118,5 @@ fn w17_a_chunk_is_made_again_although_the_checkpoint_before_it_is_gone() {
     }
     rig.store.sync().unwrap();
     rig.disk.sync_names().unwrap();
-    assert_mends_itself(rig.after_power_loss(0));
+    rig.after_power_loss(0)
 }

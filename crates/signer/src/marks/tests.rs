@@ -304,3 +304,22 @@ fn s14_only_a_certified_block_moves_the_time_also_across_a_restart() {
     assert_eq!(time_after(&[candidate(own, parent), commit_vote(winner)]), 1);
     assert_eq!(time_after(&[candidate(ahead, winner), commit_vote(ahead)]), 5);
 }
+
+#[test]
+fn h11_the_largest_record_of_a_loss_fits_its_file() {
+    let (folder, acceptance) =
+        (Folder::new(), crate::Acceptance { id: 1, kept: Default::default() });
+    let (accepted_at, ancestors) = (Timestamp(1), vec![acceptance; 16]);
+    let record = LeftOut {
+        epoch: Epoch(0),
+        handover: Digest([7; 32]),
+        members: (0..333).map(|it| tidewater_protocol::ValidatorIndex(3 * it)).collect(),
+        drop_id: Some(1),
+        acceptance: Some(acceptance),
+        lineage: Some(crate::Lineage { accepted_at, is_first: false, ancestors }),
+        voted_until: Some((network(), Timestamp(0))),
+    };
+    let mut marks = folder.open();
+    marks.leave_out(network(), &record).unwrap();
+    assert_eq!(marks.left_out(network()).unwrap(), Some(record));
+}

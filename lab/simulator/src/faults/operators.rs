@@ -70,6 +70,8 @@ pub struct Operators {
     /// Whether the changes under way could be made, and since when that has been so.
     outlook: (bool, Timestamp),
     looked_at: Timestamp,
+    /// For how long since that moment the pending amendment has had to wait for archives.
+    excused: Option<(Timestamp, Duration)>,
 }
 
 impl Operators {
@@ -136,10 +138,15 @@ impl Operators {
         if world.scenario.has(Widening::OddAmendments) {
             self.outlook.1 = self.outlook.1.max(governance.key_changes_due_at());
         }
-        if self.draft.is_some() && !can_quorum_be_whole(&governance, world) {
-            self.outlook.1 = world.now().min(self.outlook.1 + passed);
+        self.excused.take_if(|(since, _)| *since != self.outlook.1);
+        let is_pending = self.draft.as_ref().is_some_and(|it| it.pending_since.is_some());
+        if is_pending && !can_quorum_be_whole(&governance, world) {
+            self.excused.get_or_insert((self.outlook.1, Duration::ZERO)).1 += passed;
         }
-        self.judge_delay(self.can_go_on(&governance, &is_well), are_faults_over, world);
+        // A change of keys needs no archive.
+        let excused = self.excused.filter(|_| !self.key_changes.can_go_on(&governance, &is_well));
+        let limit = CHANGE_LIMIT + excused.map_or(Duration::ZERO, |(_, it)| it);
+        self.judge_delay(self.can_go_on(&governance, &is_well), are_faults_over, limit, world);
         if world.now() < self.submit_at {
             return Vec::new();
         }
@@ -273,13 +280,14 @@ impl Operators {
         &mut self,
         is_possible: bool,
         are_faults_over: bool,
+        limit: Duration,
         world: &mut Surroundings<'_>,
     ) {
         if self.outlook.0 != is_possible || !(is_possible || are_faults_over) {
             self.outlook = (is_possible, world.now());
         }
         let waited = world.now().since(self.outlook.1);
-        if is_possible && waited > CHANGE_LIMIT {
+        if is_possible && waited > limit {
             let obstacle = match self.draft {
                 Some(Draft { pending_since: None, .. }) => Some("it was never accepted".into()),
                 _ => self.view.as_ref().and_then(|(_, governance)| governance.obstacle()),
