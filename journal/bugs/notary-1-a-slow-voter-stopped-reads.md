@@ -14,3 +14,8 @@ The script that showed it now has no failed read at 450 ms: a balance takes up t
 **Tests.** `c9_a_latest_balance_is_given_although_every_poll_takes_over_two_seconds`, and a unit test of the wait.
 
 **Cost.** A member that lags behind its polls, but not by C5's 3 s, holds a reader longer before it says `behind`. A caller must allow 10 s for a read of the present.
+
+## Python and Java
+
+Their calls ended after 3 s, so they still failed. Java now gives a look-up and a read of the height 10 s. In Python a call to a silent validator holds up the program's exit, so it gives 10 s only once 3 s have failed, and for a minute after a slow read.
+`test_slow_polls.py` and `SlowPollsTest` hold each such answer for 4 s. While more than f validators are silent, such a read now fails after 10 s in Java and 13 s in Python, in place of 3.

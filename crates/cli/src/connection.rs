@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use tidewater_client::{Client, ClientConfig, Endpoint, Network, SavedHandovers, Trust};
-use tidewater_protocol::{Digest, Epochs, Genesis, Pass, PublicKey, ValidatorIndex};
+use tidewater_protocol::{Digest, Epoch, Epochs, Genesis, Pass, PublicKey, ValidatorIndex};
 use tidewater_upgrade::format_2;
 
-use crate::files;
+use crate::{files, output};
 
 /// Before a command asks a validator the same again.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -229,11 +229,14 @@ impl Connection {
         let epoch = network.committee().epoch();
         let member = match self.validator {
             None => return Ok((genesis, client)),
-            Some(Member::Key(key)) => {
-                let is_member = network.committee().configuration().member(key).is_some();
-                ensure!(is_member, "epoch {epoch} has no member with the governance key {key}");
-                key
+            Some(Member::Key(key)) if network.committee().configuration().member(key).is_none() => {
+                let fault = format!("epoch {epoch} has no member with the governance key {key}");
+                ensure!(has_been_member(&network.epochs(), key), fault);
+                // A service or a job that worked yesterday must still start.
+                output::note(format_args!("{fault} any more, so the others are asked.\n"));
+                return Ok((genesis, client));
             }
+            Some(Member::Key(key)) => key,
             Some(Member::Index(index)) => {
                 ensure!(self.token.is_none() || self.url.is_some(), TOKEN_WITH_INDEX);
                 let missing = || format!("epoch {epoch} has no validator {index}");
@@ -244,4 +247,9 @@ impl Connection {
         config.endpoints = vec![Endpoint { url, token, ..Endpoint::of(member) }];
         Ok((genesis, Client::new(network, config)?))
     }
+}
+
+fn has_been_member(epochs: &Epochs, key: PublicKey) -> bool {
+    let later = epochs.handovers_after(Epoch(0)).iter().map(|it| &it.statement.configuration);
+    [epochs.first().configuration()].into_iter().chain(later).any(|it| it.member(key).is_some())
 }

@@ -177,3 +177,15 @@ fn a_stop_lets_the_open_calls_end_and_begins_no_other() {
     });
     assert_eq!(exit_code(&mut connector.process), Some(0));
 }
+
+#[test]
+fn a_connector_starts_after_its_preferred_validator_has_left() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet(4);
+    let member = folder.genesis().validators[3].governance_key;
+    crate::handovers::amend(&folder, "exit", "--remove validator-3", &crate::handovers::founders());
+    let options = format!("--key {ALICE} --validator {member} --token its-token");
+    assert_pays(&folder, &Connector::start(&folder, &options), "AFTER");
+    let stranger = folder.wallet(BOB).id();
+    folder.run(&format!("balance {BOB} --validator {stranger}")).assert_fails_with("has no member");
+}

@@ -159,11 +159,11 @@ class Accounts:
         status. So f liars cannot move the (f+1)th lowest back, nor that of a quorum ahead.
         """
 
-        def ask(connection: Connection) -> int:
+        def ask(held_s: float, connection: Connection) -> int:
             # Anybody may answer at a former URL, so there the member must sign a challenge (K4).
             challenge = secrets.token_bytes(32) if connection.is_detour() else b""
             query = f"?signed=true&challenge={challenge.hex()}" if challenge else ""
-            answer = connection.call_patiently(latest + query)
+            answer = connection.call_patiently(latest + query, held_s)
             height: int = answer["height"]
             statement = _LATEST_HEIGHT + challenge + uint(height, 8)
             if challenge:
@@ -172,7 +172,9 @@ class Accounts:
 
         enough = max(min(committee.quorum, len(self.roster.line())), committee.one_honest)
         try:
-            heights = list(islice(self.roster.canvass(ask, enough), enough))
+            heights = self.roster.of_the_present(
+                lambda it: list(islice(self.roster.canvass(partial(ask, it), enough), enough))
+            )
         except Unavailable:
             self.roster.refresh()  # They may have left the committee.
             raise

@@ -43,6 +43,9 @@ _REFRESH_INTERVAL_S, _REFRESH_RETRY_S = 30, 2
 _MAX_AGE_S = 60
 _REFRESH_TIMEOUT_S = 3
 # A quorum of retired keys could make up a chain without end.
+# A usual call has ended by then. A validator holds one for up to 9 s, if it needs a slow voter.
+_SLOW_POLL_S, _LONGEST_POLL_WAIT_S = 3, 7
+_SLOW_POLLS_LAST_S = 60
 _FETCH_TIMEOUT_S = 60
 
 
@@ -81,6 +84,7 @@ class Roster:
         self._line: list[Connection] = []
         self.preferred: Connection | None = None
         self._absence = Absence()
+        self._polls_are_slow_until = -math.inf
         self._dissent = Dissent(0, 0)
         self._seated: Chain | None = None
         self._refreshed_at, self._refresh_after_s = 0.0, 0
@@ -159,6 +163,24 @@ class Roster:
                     self.demote(connection)
         self.check_denials(denials)
         raise Unavailable(failure)
+
+    def of_the_present(self, read: Callable[[float], T]) -> T:
+        """`read` is told how much longer than usual a validator may hold it for a poll (C9).
+
+        Mostly that is no time, since a call to a silent validator holds up the program's exit.
+        """
+        began = time.monotonic()
+        if began > self._polls_are_slow_until:
+            try:
+                return read(0)
+            except Unavailable:
+                if time.monotonic() - began < _SLOW_POLL_S:
+                    raise
+            began = time.monotonic()
+        answer = read(_LONGEST_POLL_WAIT_S)
+        if time.monotonic() - began >= _SLOW_POLL_S:
+            self._polls_are_slow_until = time.monotonic() + _SLOW_POLLS_LAST_S
+        return answer
 
     def check_denials(self, denials: list[Denied]) -> None:
         """Raises `Forbidden` if they are so many that one is an honest validator's."""

@@ -480,9 +480,16 @@ class Client:
     def _look_up(
         self, id: bytes, committee: Committee, first: Connection | None = None
     ) -> Record | Expired | None:
+        return self._roster.of_the_present(partial(self._canvass_about, id, committee, first))
+
+    def _canvass_about(
+        self, id: bytes, committee: Committee, first: Connection | None, held_s: float
+    ) -> Record | Expired | None:
         signatures: dict[int, bytes] = {}
         pending, copies = 0, list[bytes]()
-        for member, answer in self._roster.canvass(partial(self._ask_about, id), first=first):
+        for member, answer in self._roster.canvass(
+            partial(self._ask_about, id, held_s), first=first
+        ):
             if isinstance(answer, Record):
                 # An id leaves out the signatures. Validators admit a few that our library does not.
                 copies.append(data := answer.transfer.data)
@@ -498,9 +505,11 @@ class Client:
                 break
         return None
 
-    def _ask_about(self, id: bytes, connection: Connection) -> tuple[str, Record | bytes | None]:
+    def _ask_about(
+        self, id: bytes, held_s: float, connection: Connection
+    ) -> tuple[str, Record | bytes | None]:
         """One member's verified record, its signature on "expired", or `None` for pending."""
-        answer, member = connection.call(f"transfers/{id.hex()}"), connection.member
+        answer, member = connection.call(f"transfers/{id.hex()}", wait_s=held_s), connection.member
         if answer["status"] == "pending":
             return member, None
         if answer["status"] == "behind":

@@ -103,19 +103,20 @@ class Connection:
         with self._open(path, body, wait_s + _READ_TIMEOUT_S) as response:
             return _read_json(response, len(body.get("transfers", ())) if body else 0)
 
-    def call_patiently(self, path: str) -> Json:
-        """A GET that waits, a few times, for as long as the validator asks."""
+    def call_patiently(self, path: str, held_s: float = 0) -> Json:
+        """A GET that waits, a few times, for as long as the validator asks. Each try may take
+        `held_s` longer than usual."""
         is_over = read_is_over.get(threading.Event())
         patience_s = _PATIENCE_S if read_is_over.get(None) else _BACKGROUND_PATIENCE_S
         for _ in range(_MOST_WAITS):
             try:
-                return self.call(path)
+                return self.call(path, wait_s=held_s)
             except CallFailed as failure:
                 wait_s = max(0.1, min(failure.retry_after_s or 0, patience_s))
                 patience_s -= wait_s
                 if failure.retry_after_s is None or is_over.wait(wait_s):
                     raise
-        return self.call(path)
+        return self.call(path, wait_s=held_s)
 
     def may_be_detour(self) -> bool:
         """Whether the next call may go to a former URL. Once false, it stays so."""

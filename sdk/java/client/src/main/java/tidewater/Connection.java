@@ -48,6 +48,9 @@ import org.apache.hc.core5.util.Timeout;
 final class Connection {
   private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  /** So much longer a read of the present may take. A validator holds it for up to 9 s, if it needs a slow voter. */
+  static final Duration POLL_WAIT = Duration.ofSeconds(7);
+
   /** For all waits of one call. A slow read of old history puts a client over its limit for long. */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final int MAX_ANSWER_BYTES = 16 << 20;
@@ -129,12 +132,22 @@ final class Connection {
     return call(path, null, Duration.ZERO);
   }
 
+  /** As {@link #get}, for what a validator says only after a poll (C9). */
+  JsonNode getOfThePresent(String path) throws InterruptedException {
+    return call(path, null, POLL_WAIT);
+  }
+
   /** As {@link #get}, but it waits, a few times, for as long as the validator asks. */
   JsonNode getPatiently(String path) throws InterruptedException {
+    return getPatiently(path, Duration.ZERO);
+  }
+
+  /** Each try may take {@code held} longer than usual. */
+  JsonNode getPatiently(String path, Duration held) throws InterruptedException {
     long patienceMs = PATIENCE.toMillis();
     for (int waits = 0; ; waits++) {
       try {
-        return get(path);
+        return call(path, null, held);
       } catch (UnavailableException error) {
         if (error.retryAfter == null || waits == 4) {
           throw error;

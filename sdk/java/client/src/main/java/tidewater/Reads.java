@@ -339,12 +339,12 @@ final class Reads {
   /** Anybody may answer at a former URL, so there the member must sign a challenge (K4). */
   long heightAt(Connection connection, String latest) throws InterruptedException {
     if (!connection.isDetour()) {
-      return Json.number(connection.getPatiently(latest).path("height"));
+      return Json.number(connection.getPatiently(latest, Connection.POLL_WAIT).path("height"));
     }
     byte[] random = new byte[32];
     RANDOM.nextBytes(random);
     Bytes challenge = Bytes.of(random);
-    JsonNode answer = connection.getPatiently(latest + "?signed=true&challenge=" + challenge);
+    JsonNode answer = connection.getPatiently(latest + "?signed=true&challenge=" + challenge, Connection.POLL_WAIT);
     long height = Json.number(answer.path("height"));
     Bytes statement = new Encoder().uint(LATEST_HEIGHT, 1).bytes(challenge).uint(height, 8).finish();
     roster.share(connection, statement, answer.path("share"));
@@ -386,7 +386,7 @@ final class Reads {
 
   private Word askAbout(TransferId id, Connection connection, AtomicBoolean isOver)
       throws InterruptedException {
-    JsonNode answer = connection.get("transfers/" + id);
+    JsonNode answer = connection.getOfThePresent("transfers/" + id);
     Address member = connection.member();
     switch (Json.text(answer.path("status"))) {
       case "pending":
