@@ -13,3 +13,6 @@ The first 50 ms now do not count. An interval without any pledge keeps the last 
 
 **What is left.** Across the world, a leader whose signer is 500 ms away is too late for a bundle. If there are bundles, L4 deposes it after 1.3 s, before it can pass the lead on. With 400 ms it passes it on.
 `l3_it_does_so_without_an_election_under_a_full_load_of_bundles` keeps the first limit of no failed round, and is marked.
+
+On paper, no rule of the leader's can mend that. It learns of the delay with its signer's first answer, after 500 ms, and a closing block needs the same 500 ms and its way. By then the first bundle is overdue.
+So the followers would have to wait longer, and a liar could claim the same excuse.
