@@ -6,4 +6,6 @@
 
 **Open.** We know no fix that does not pay orders after their deadlines. Setting the clock right ends it.
 
-**Test.** `t2_a_bare_quorum_with_a_fast_clock_pays_nothing_until_that_is_set_right`, whose last check is marked.
+**Test.** `t2_a_bare_quorum_with_a_fast_clock_pays_nothing_until_that_is_set_right`, whose last check is marked, and `p6_a_bare_quorum_pays_although_a_system_clock_has_jumped_ahead`.
+
+The simulator had excused such waits. It now fails the seed and names the cause, which the campaign marks. Three of 13,000 fresh seeds did so, with 10.1, 10.9 and 31.3 s. In each, too many system clocks for a quorum were 5 s or more ahead for nearly all of that time.

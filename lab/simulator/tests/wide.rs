@@ -226,3 +226,9 @@ fn d22_a_member_whose_syncs_are_late_still_gets_whole_under_load() {
 fn a6_a_member_whose_archive_was_mounted_late_is_whole_only_once_that_rebuilds_it() {
     passing(1, |_| Scenario::recovering_with(4, 5447, Widening::drawn(4, 5447)));
 }
+
+/// The simulator once let a loss of power that was due outlive a planned stop, and blamed the validator.
+#[test]
+fn a_planned_stop_may_come_just_before_a_sudden_loss_of_power() {
+    passing(1, |_| Scenario::wide(2, 52_000_023));
+}
