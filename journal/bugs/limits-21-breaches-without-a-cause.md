@@ -83,3 +83,15 @@ At e1801c09, seed 0 left 37% without a receipt, and had none for 30 s. With [the
 In a trace the windows stay nearly whole: the share is over 0.9, and the wait under 0.7 s. But a batch takes 12 s to be ordered, so they are full. The hosts are full too, two thirds of each with its client, its tunnel and their packets, and the SDKs' copies add 12% of repeats.
 During the stop, honest authors have 8 to 10 batches unordered, and every quorum needs all of them. One that seems honest, validator 3, reads its pushes 26 s late while its checks hardly wait. That looks like [swamped-1](swamped-1-old-pushes-before-fresh-ones.md), and is not proved.
 `--validators 31 --slower 5` shows waits of 30 s in under a minute. There a steeper pace, later bundles and a larger first window each changed the rate by under 7%, in three seeds.
+
+## Traced among 100
+
+**`starved-liars-100` is now far beyond its mark,** which we have not widened. Seed 0 at e1801c09 left 37% without a receipt, and had none for 29.7 s. At 5e4d6668 it was 35%, and 22 s.
+
+**It is not the ordering.** In traces of one validator, commits never paused for much over 3 s, at most one round failed, and during the long gap no certificate waited.
+**Batches get no quorum in time.** The shares of one bundle came over 15 s and more, and nine honest members sent none in 18 s. The liars' came late too. The last batches to be ordered were 27 s old, where a batch lives for 30.
+So the members' backlog of pushes has outgrown a batch's life, and from then on all that they sign has expired. Each host is 88% busy: its client, its tunnel and its kernel take 61%, and its thread for batches gets 3% and waits for 15%.
+
+We did not trace why the windows let that backlog grow, or what part of it is the liars' flood. Dragging liars regain the lead as the gap begins, but in one course the receipts died away under an honest leader too.
+
+**A dead leader among 100 on a quarter of a core** also has its time in that stage: 10 to 13 s to be ordered, and 2.2 s to be committed.
