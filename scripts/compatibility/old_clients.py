@@ -214,7 +214,7 @@ class Bank:
                 "rows"
             ):
                 return {}
-            count = seen["rows"] - seen["paid_before"] - len(seen["rejected_before"])
+            count = seen["rows"]
             command += ["--run", f"run-{batch[0].cents}", "--count", count]
             command += ["--total", seen["total"].get("USD", "0")]
         self.call(*command, "--results", results)
