@@ -3,6 +3,7 @@
 //! A restored feed cannot know how far its readers have come. So an absence begins with a
 //! [note](crate::omission_notes), and lasts until the ledger's present when the wallet is back.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use sqlx::{AnyConnection, query, query_as};
@@ -80,6 +81,16 @@ impl Absences {
         left_out
     }
 
+    /// Opens one for each of the sidecar's stretches that no note accounts for. Only one that ends is settled.
+    pub fn reopen(&mut self, mut left_out: Vec<Omission>) {
+        left_out.sort_unstable_by_key(|it| Reverse(it.dated));
+        for Omission { wallet, until, dated, .. } in left_out {
+            if self.all.get(&wallet).is_none_or(|it| !it.is_open && it.dated < dated) {
+                self.set(wallet, Absence { dated, is_open: true, since: Some(until) });
+            }
+        }
+    }
+
     /// Ends those of the wallets that are back, where the log ends. Gives what was left out.
     pub fn end(
         &mut self,
@@ -113,6 +124,34 @@ impl Watchlist {
         Ok(())
     }
 
+    /// Ends the absences that another copy has begun, of wallets that this one files. The feed has come `until`
+    /// there, which is not behind this copy's own reading. So it is not restored, and has all that the other has left out.
+    pub(crate) async fn end_absences_of_others(
+        &self,
+        (until, has_log): (Position, bool),
+        payer: &Payer,
+    ) -> Result<(), FeedError> {
+        let mut absences = self.store.absences().await?;
+        let mut back = BTreeSet::from_iter(absences.open());
+        back.retain(|&it| self.files(it, has_log, payer));
+        if back.is_empty() {
+            return Ok(());
+        }
+        let dated = date_before(until, &payer.client).await?;
+        back.retain(|it| absences.all[it].dated <= dated);
+        let ended = absences.end(|it| back.contains(&it), until, (until, dated));
+        self.store.save_absences(&absences).await?;
+        self.note_returns(ended, payer).await;
+        Ok(())
+    }
+
+    /// Without its note, a restored feed takes an absence to last until the present.
+    pub(crate) async fn note_returns(&self, ended: Vec<Omission>, payer: &Payer) {
+        if let Err(error) = self.make_notes(Kind::Back, ended, payer).await {
+            tracing::warn!(%error, "after a restore, the feed may ask about more than it has left out");
+        }
+    }
+
     /// The feed is about to go on without these wallets, each from its position. Up to `furthest` it has
     /// passed with them before.
     pub(crate) async fn begin_absences(
@@ -136,13 +175,20 @@ impl Watchlist {
         for it in new {
             absences.set(it.wallet, Absence { dated, is_open: true, since: None });
         }
-        let mut change = self.store.begin().await?;
-        save(&mut change, &absences).await?;
-        Ok(change.commit().in_time().await?)
+        Ok(self.store.save_absences(&absences).await?)
     }
 }
 
 impl Store {
+    async fn save_absences(&self, absences: &Absences) -> sqlx::Result<()> {
+        if !absences.have_changed() {
+            return Ok(());
+        }
+        let mut change = self.begin().await?;
+        save(&mut change, absences).await?;
+        change.commit().in_time().await
+    }
+
     pub(crate) async fn absences(&self) -> sqlx::Result<Absences> {
         let select = query_as("SELECT wallet, dated, is_open FROM absences GROUP BY wallet");
         let rows: Vec<(String, i64, i64)> = select.fetch_all(&self.readers).in_time().await?;

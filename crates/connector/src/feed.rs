@@ -74,7 +74,9 @@ impl Feed<'_> {
             let ready: Vec<_> = ready.into_iter().collect::<Result<_, _>>()?;
             let mut reading = ready.into_iter().reduce(Reading::and).unwrap_or_default();
             let last_watched = self.watchlist.cursor().await?.0.last_watched;
-            if last_survey.is_none_or(|it| it.0.elapsed() >= QUIET || it.1 != last_watched) {
+            let is_due =
+                last_survey.is_none_or(|it| it.0.elapsed() >= QUIET || it.1 != last_watched);
+            if is_due {
                 self.watchlist.survey(self.payer).await?;
                 last_survey = Some((Instant::now(), last_watched));
             }
@@ -104,6 +106,10 @@ impl Feed<'_> {
             let cursor = self.file(&mut reading).await?;
             if is_heard {
                 self.condition.note_progress();
+            }
+            if is_due && heeded.is_some() && end <= cursor.next_position {
+                let reached = (cursor.next_position, heeded == Some(false));
+                self.watchlist.end_absences_of_others(reached, self.payer).await?;
             }
             watched = reading.watched.or(watched);
             // Statements are dear to begin anew, so a copy that is a little behind another reads on.

@@ -11,6 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use sqlx::{query, query_as, query_scalar};
 use tidewater_client::{LogRecord, ReadError, Stretch};
 use tidewater_protocol::{AccountSummary, Currency, Position, WalletId};
+use tokio::sync::Semaphore;
 
 use crate::calls::is_call_id;
 use crate::database::InTime;
@@ -18,11 +19,13 @@ use crate::movement::NUMBERS_PER_POSITION;
 use crate::omissions::{Omission, date_before};
 use crate::recheck::wanted;
 use crate::surveys::count_before;
-use crate::{CallError, FeedError, Payer, Store, Watchlist};
+use crate::{FeedError, Payer, Store, Watchlist};
 
 /// After so many wallets, the progress is kept. One survey takes them all.
 const WALLETS_AT_ONCE: usize = 1024;
-/// The most accounts that are counted at once. It leaves connections to the database for the feed.
+/// The most accounts that are compared at once. Each may wait for two dated balances.
+const ACCOUNTS_AT_ONCE: usize = 64;
+/// The most that the database counts at once. That leaves connections for the feed.
 const COUNTS_AT_ONCE: usize = 4;
 /// The most rows that one statement counts, so that it ends well within its timeout.
 const ROWS_AT_ONCE: i64 = 20_000;
@@ -34,29 +37,34 @@ impl Watchlist {
     }
 
     pub(crate) async fn find_old_gaps(&self, payer: &Payer) -> Result<(), FeedError> {
-        let Range { start, end } = self.store.filed_by_earlier_release().await?;
-        if start >= end {
+        let Range { start, end: upgraded_at } = self.store.filed_by_earlier_release().await?;
+        if start >= upgraded_at {
             return Ok(());
         }
         let compared = self.store.compared().await?;
         let (cursor, known) = self.cursor().await?;
-        // A feed that has gone back files the rest again.
-        let end = end.min(cursor.next_position);
+        // A copy of that release may have filed on since the upgrade.
+        let end = cursor.next_position;
         let is_due = |it: &WalletId| !is_call_id(it) && !compared.contains(&it.to_string());
         let due = known.wallets().filter(is_due);
         let due = due.filter_map(|it| Some((it, known.since(&it)?.max(start))));
-        let mut due = Vec::from_iter(due.filter(|it| it.1 < end));
+        let mut due = Vec::from_iter(due.filter(|it| it.1 < end.min(upgraded_at)));
         drop(known);
-        let count = due.len();
-        due.retain(|it| !self.unwatched.contains(&it.0));
-        match self.check_readable(due.iter().map(|it| &it.0), &payer.client).await {
-            // The feed stops for those, and says why.
-            Err(CallError::Forbidden(..)) => due.retain(|it| payer.client.has_pass_for(it.0)),
-            checked => checked?,
+        let (count, has_log) = (due.len(), self.has_log(payer).await?);
+        due.retain(|it| has_log || !self.unwatched.contains(&it.0));
+        let (own, mut others): (Vec<_>, Vec<_>) =
+            due.into_iter().partition(|it| payer.client.has_pass_for(it.0));
+        if self.has_compared_its_own.load(SeqCst) {
+            others.clear();
         }
-        for some in due.chunks(WALLETS_AT_ONCE) {
-            self.has_compared_its_own.store(false, SeqCst);
-            let doubted = self.with_other_counts(some, end, payer).await?;
+        let mut done = 0;
+        for some in own.chunks(WALLETS_AT_ONCE).chain(others.chunks(WALLETS_AT_ONCE)) {
+            let doubted = match self.with_other_counts(some, end, payer).await {
+                // One validator's token opens the log, but a count takes f+1. Those wait for a pass.
+                Err(FeedError::Log(ReadError::Forbidden(_))) => continue,
+                doubted => doubted?,
+            };
+            done += some.len();
             let missing = self.gaps_of(doubted, end, payer).await?;
             if self.undone_from(&payer.client).await?.is_some() {
                 return Err(ReadError::Undone.into());
@@ -67,7 +75,7 @@ impl Watchlist {
             }
             self.store.note_compared(&Vec::from_iter(some.iter().map(|it| it.0)), &missing).await?;
         }
-        if due.len() < count {
+        if done < count {
             self.has_compared_its_own.store(true, SeqCst);
             return Ok(());
         }
@@ -84,18 +92,22 @@ impl Watchlist {
     ) -> Result<HashMap<WalletId, Position>, FeedError> {
         let (client, ids) = (&payer.client, Vec::from_iter(wallets.iter().map(|it| it.0)));
         let (findings, mut accounts) = (client.survey(&ids).read().await?, Vec::new());
+        self.has_compared_its_own.store(false, SeqCst);
         for (summary, &(wallet, start)) in findings.summaries().zip(wallets) {
             let moved = summary.accounts.iter().filter(|it| it.latest >= Some(start));
             accounts.extend(moved.map(|&it| (wallet, start, it)));
         }
+        let turns = &Semaphore::new(COUNTS_AT_ONCE);
         let compare = |(wallet, start, account): (WalletId, Position, AccountSummary)| async move {
+            let turn = turns.acquire().await;
             let filed = self.store.count_filed(wallet, account.currency, start..end).await?;
+            drop(turn);
             let count = |position| count_before(client, wallet, account.currency, position);
             let all = if account.latest < Some(end) { account.count } else { count(end).await? };
             let agrees = all == filed || all == filed + count(start).await?;
             Ok::<_, FeedError>((!agrees).then_some((wallet, start)))
         };
-        let doubted = stream::iter(accounts).map(compare).buffer_unordered(COUNTS_AT_ONCE);
+        let doubted = stream::iter(accounts).map(compare).buffer_unordered(ACCOUNTS_AT_ONCE);
         Ok(doubted.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use sqlx::{query, query_scalar};
 use tidewater_client::{LogRecord, ReadError};
-use tidewater_protocol::{Position, Timestamp, WalletId};
+use tidewater_protocol::{Position, Timestamp};
 
 use crate::calls::{Identity, is_note_with};
 use crate::database::InTime;
@@ -115,7 +115,7 @@ impl Watchlist {
         }
         self.note_again_after_a_loss(payer).await?;
         self.put_back_left_out().await?;
-        self.look_ahead(met, has_log, payer).await?;
+        self.look_ahead(met, (has_log, reading.marks.last().map(|it| it.position)), payer).await?;
         self.survey(payer).await.map(|()| true)
     }
 
@@ -142,17 +142,17 @@ impl Watchlist {
     }
 
     /// Takes up the notes that the feed lacks, and ends the absence of each wallet that it can file again.
-    /// What was left out is then due for a survey. With the log, `--unwatch` leaves nothing out.
+    /// What was left out is then due for a survey. The feed has `read` the log up to that position.
     pub(crate) async fn look_ahead(
         &self,
         mut notes: Vec<Note>,
-        has_log: bool,
+        (has_log, read): (bool, Option<Position>),
         payer: &Payer,
     ) -> Result<(), CallError> {
         let mut absences = self.store.absences().await?;
         absences.settle(self.sidecar.settled().await?);
-        let may_read = self.may_read(payer).await?;
-        let is_back = |it: WalletId| has_log || (!self.unwatched.contains(&it) && may_read(it));
+        let may_read = |it| payer.client.has_pass_for(it);
+        let is_back = |it| self.files(it, has_log, payer);
         let mut signers = payer.keepers();
         signers.retain(|&it| may_read(it));
         // Any wallet that it may read shows where the log ends.
@@ -165,11 +165,13 @@ impl Watchlist {
         };
         let followed = if signers.is_empty() { vec![any] } else { signers };
         let follower = client.follow_wallets(&followed, cursor.next_position);
-        let reading = async {
-            let (end, records) = follower.with_unpaid_of(&followed).notes_ahead().await?;
-            Ok::<_, ReadError>((records, end, date_before(end, client).await?))
+        let (end, records) = match (follower.with_unpaid_of(&followed).notes_ahead().await, read) {
+            // A token opens the log, but no book. So with a replaced key it meets the notes only on its way.
+            (Err(ReadError::Forbidden(_)), Some(read)) if has_log => (read, Vec::new()),
+            (Err(ReadError::Forbidden(_)), None) if has_log => return Ok(()),
+            (ahead, _) => ahead.map_err(CallError::Unsurveyed)?,
         };
-        let (records, end, dated) = reading.await.map_err(CallError::Unsurveyed)?;
+        let dated = date_before(end, client).await.map_err(CallError::Unsurveyed)?;
         notes.extend(self.notes_in(&records, payer).await?);
         notes.sort_by_key(|it| it.timestamp);
 
@@ -178,6 +180,9 @@ impl Watchlist {
         let lost = notes.iter().filter(|it| it.kind == Kind::Booked).map(|it| it.omission);
         let lost = Vec::from_iter(lost.filter(|it| !names.contains(&it.name())));
         let mut left_out = absences.follow(&notes, cursor.furthest());
+        let mut unreached = self.sidecar.left_out().await?;
+        unreached.retain(|it| it.until > cursor.furthest());
+        absences.reopen(unreached);
         let ended = absences.end(is_back, cursor.furthest(), (end, dated));
         left_out.extend(ended.iter().chain(&lost));
         left_out.retain(|it| !it.is_empty());
@@ -199,9 +204,7 @@ impl Watchlist {
         surveys::add_left_out(&mut change, &left_out).await?;
         surveys::note_missing(&mut change, &passed).await?;
         change.commit().in_time().await?;
-        if let Err(error) = self.make_notes(Kind::Back, ended, payer).await {
-            tracing::warn!(%error, "after a restore, the feed may ask about more than it has left out");
-        }
+        self.note_returns(ended, payer).await;
         Ok(())
     }
 }

@@ -39,6 +39,19 @@ impl Sidecar {
             raw_sql(include_str!("sidecar.sql")).execute(&file).await?;
             files.push(file);
         }
+        // A backup of the last database must know a new one's notes for its own.
+        let kept = query_scalar::<_, String>("SELECT secret FROM secret");
+        if let Some(secret) = kept.fetch_optional(&files[0]).await?
+            && !store.has_run().await?
+        {
+            let update = query("UPDATE feed SET secret = $1 WHERE secret_since IS NULL");
+            store.write(update.bind(secret)).await?;
+        }
+        let select = query_scalar::<_, String>("SELECT secret FROM feed GROUP BY only_row");
+        let secret = select.fetch_one(&store.readers).in_time().await?;
+        for file in &files {
+            query("REPLACE INTO secret VALUES (1, $1)").bind(&secret).execute(file).await?;
+        }
         Ok(Self { files, network })
     }
 

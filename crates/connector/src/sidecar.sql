@@ -39,3 +39,6 @@ CREATE TABLE IF NOT EXISTS booked (
 
 -- The bank has answered for this wallet's absences up to this time, or they lacked nothing.
 CREATE TABLE IF NOT EXISTS settled (wallet TEXT PRIMARY KEY, dated BIGINT NOT NULL) WITHOUT ROWID;
+
+-- The database's, for a new one in its place.
+CREATE TABLE IF NOT EXISTS secret (only_row BIGINT PRIMARY KEY, secret TEXT NOT NULL) WITHOUT ROWID;

@@ -85,10 +85,14 @@ impl Watchlist {
         self.store.note_left_out(&[], &lost).await
     }
 
-    /// Whether this copy is known to have the right to read a wallet.
-    pub(crate) async fn may_read(&self, payer: &Payer) -> sqlx::Result<impl Fn(WalletId) -> bool> {
-        let has_log = self.sidecar.log_access().await? == Some(true);
-        Ok(move |it| has_log || payer.client.has_pass_for(it))
+    /// Whether this copy is known to have the right to read the log.
+    pub(crate) async fn has_log(&self, payer: &Payer) -> sqlx::Result<bool> {
+        Ok(payer.client.has_members_pass() || self.sidecar.log_access().await? == Some(true))
+    }
+
+    /// Whether this copy files a watched wallet. With the log, `--unwatch` leaves nothing out.
+    pub(crate) fn files(&self, wallet: WalletId, has_log: bool, payer: &Payer) -> bool {
+        has_log || (!self.unwatched.contains(&wallet) && payer.client.has_pass_for(wallet))
     }
 
     /// At a start, it finds all that a wallet was left out of before the survey, so that the bank is asked once.
@@ -96,17 +100,18 @@ impl Watchlist {
         self.put_back_left_out().await?;
         let (left_out, absences) = (self.store.left_out().await?, self.store.absences().await?);
         let mut absent = Vec::from_iter(left_out.iter().map(|it| it.wallet).chain(absences.open()));
-        absent.retain(|it| !self.unwatched.contains(it));
+        let has_log = self.has_log(payer).await?;
+        absent.retain(|&it| self.files(it, has_log, payer));
         if absent.is_empty() || self.is_undone(&payer.client).await? {
             return Ok(());
         }
-        self.look_ahead(Vec::new(), false, payer).await
+        self.look_ahead(Vec::new(), (has_log, None), payer).await
     }
 
     /// Checks what a wallet was left out of, once this copy files it again.
     async fn survey_returned(&self, payer: &Payer) -> Result<(), CallError> {
-        let (mut due, may_read) = (self.store.left_out().await?, self.may_read(payer).await?);
-        due.retain(|it| !self.unwatched.contains(&it.wallet) && may_read(it.wallet));
+        let (mut due, has_log) = (self.store.left_out().await?, self.has_log(payer).await?);
+        due.retain(|it| self.files(it.wallet, has_log, payer));
         if due.is_empty() {
             return Ok(());
         }

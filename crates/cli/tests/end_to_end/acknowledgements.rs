@@ -11,13 +11,13 @@ use crate::taking_up::{
     wait_for_a_stop_for_carol, watch_carol, with_carol,
 };
 
-const PRIVATE: &str = "--private --validators 1";
+pub const PRIVATE: &str = "--private --validators 1";
 /// All that a connector keeps about its feed.
-const FILES: &str = "connector.db* localnet/watched-*";
+pub const FILES: &str = "connector.db* localnet/watched-*";
 
 /// Gives the `complete_from` that it has answered.
 #[track_caller]
-fn acknowledge(folder: &Folder, connector: &Connector) -> u64 {
+pub fn acknowledge(folder: &Folder, connector: &Connector) -> u64 {
     let complete_from = wait_for_a_stop_for_carol(folder, connector);
     assert_eq!(
         connector
@@ -32,7 +32,7 @@ fn with_bob(folder: &Folder) -> Connector {
     Connector::start(folder, &format!("--from 1 --key {BOB}"))
 }
 
-fn without_carol(folder: &Folder, options: &str) -> Connector {
+pub fn without_carol(folder: &Folder, options: &str) -> Connector {
     let carol = folder.wallet(CAROL).id();
     Connector::start(folder, &format!("--from 1 --key {BOB} --unwatch {carol} {options}"))
 }
@@ -157,7 +157,7 @@ fn a_credit_that_was_filed_is_not_acknowledged_with_a_stretch_that_was_passed_ag
 }
 
 /// Backs the connector's files up. Carol's credit of 5.00 is then left out.
-fn leave_a_credit_out(folder: &Folder) {
+pub fn leave_a_credit_out(folder: &Folder) {
     wait_for(&with_carol(folder, "--from 1"), &[]);
     shell(folder, &format!("tar -cf backup {FILES}"));
     pay(folder, CAROL, "5");
@@ -165,12 +165,12 @@ fn leave_a_credit_out(folder: &Folder) {
     wait_for(&without_carol(folder, ""), &["1.00"]);
 }
 
-fn restore(folder: &Folder) {
+pub fn restore(folder: &Folder) {
     shell(folder, &format!("rm -r {FILES}; tar -xf backup"));
 }
 
 /// Whether it stops for Carol before it answers with a movement.
-fn stops(connector: &Connector) -> bool {
+pub fn stops(connector: &Connector) -> bool {
     let is_listed = || connector.call("watched/unproven", None).1[0].is_object();
     let mut has_answered = false;
     eventually("it has stopped or filed", || {
@@ -204,7 +204,7 @@ fn a_machine_that_is_restored_to_before_an_acknowledgement_asks_again() {
     }
 }
 
-fn members_pass(folder: &Folder) -> String {
+pub fn members_pass(folder: &Folder) -> String {
     format!("--pass {}", folder.run("pass --member localnet/validator-0/governance.key").output)
 }
 

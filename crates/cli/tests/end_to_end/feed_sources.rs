@@ -20,7 +20,7 @@ fn watch_carol(folder: &Folder, connector: &Connector) -> u16 {
 }
 
 /// Starts the folder's network again, with this credential at validator 3. It gives Bob's options too.
-fn with_credential(folder: &Folder, credential: &str) -> (Localnet, String) {
+pub fn with_credential(folder: &Folder, credential: &str) -> (Localnet, String) {
     let made = folder.run(&format!("--json credential {credential}")).json(0);
     let settings = "localnet/validator-3/node.toml";
     folder.write(settings, folder.read(settings) + "\n" + made["settings"].as_str().unwrap());

@@ -211,7 +211,8 @@ fn a_wallet_that_has_moved_while_it_was_unwatched_stops_the_feed_when_it_is_back
     wait_for(&with_carol(&folder, "--from 1"), &[]);
     after_a_credit_to(&folder, CAROL, &format!("--unwatch {}", folder.wallet(CAROL).id()));
     let connector = with_carol(&folder, "");
-    assert_eq!(wait_for_a_stop_for_carol(&folder, &connector), 3);
+    // The feed's note may come before Bob's credit, and the feed may have passed it.
+    assert!((3..=4).contains(&wait_for_a_stop_for_carol(&folder, &connector)));
     watch_carol(&folder, &connector, 1);
     wait_for(&connector, &["5.00", "1.00"]);
 }
