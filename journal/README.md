@@ -52,6 +52,7 @@ Read these twelve first. Each is listed again under its subject.
 - [The speed of each interface](speed-of-each-interface.md)
 - [The last gaps before release 0.1: PostgreSQL, an outside signer and the gateway](last-gaps.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)
+- [The campaigns on the new flow control](campaigns-on-the-new-flow-control.md)
 
 ## Dissemination
 
@@ -81,6 +82,8 @@ Read these twelve first. Each is listed again under its subject.
 - [Charging work to whoever asked for it](charging-for-work.md)
 - [A review of flow control](review-of-flow-control.md)
 - [A review of the cheaper checks, signers' delays and goodput](review-of-speed-and-goodput.md)
+- [A swamped member declines pushes](declining-pushes.md)
+- [Overload on small machines: the queue grew with the intervals](long-intervals-and-overload.md)
 
 ## A third down, and slow members
 
@@ -118,6 +121,7 @@ Read these twelve first. Each is listed again under its subject.
 - [An election must wait for its slowest voter](slowest-voter.md)
 - [Three hundred validators that could not elect a leader](three-hundred-validators.md)
 - [Keeping the election: the replacement that did worse](keeping-the-election.md), so the election stays
+- [Waiting for slow voters](waiting-for-slow-voters.md)
 
 ## Signatures and CPU
 
@@ -204,6 +208,7 @@ Read these twelve first. Each is listed again under its subject.
 - [Trying to break the fixes for time, lone members, recoveries and old versions](breaking-the-roots.md)
 - [Cut-offs and holds in real time](real-time-limits.md)
 - [What the signers remember of a loss](what-the-signers-remember.md)
+- [Signers keep commits, and not their word](commits-that-the-signers-keep.md)
 
 ## Epochs and upgrades
 

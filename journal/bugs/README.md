@@ -39,7 +39,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [ordering-25: under a light load the leader sends over three times the mean](ordering-25-the-leaders-uplink.md): **open**
 - [ordering-27: batches wait for the leader's clock](ordering-27-batches-wait-for-the-leaders-clock.md)
 - [ordering-28: a liar claims the best place, gets the lead, and drags](ordering-28-a-liar-claims-the-lead.md): **open**
-- [leaving-1: soon after an election, a planned stop of the leader costs another](leaving-1-a-planned-stop-after-an-election.md): **open**
+- [leaving-1: soon after an election, a planned stop of the leader costs another](leaving-1-a-planned-stop-after-an-election.md)
 - [wild-10: a leader with a slow signer kept the lead](wild-10-a-slow-signer.md): **open**
 
 ## Members, keys and maintenance
@@ -111,9 +111,11 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [golive-1: an issuer's recovery key could not stop a thief](golive-1-an-issuers-recovery-key-cannot-stop-a-thief.md)
 - [golive-2: a change of keys changed no key, and said "In force"](golive-2-a-change-of-keys-changes-no-key.md)
 - [quorum-1: turning seizure off got honest validators banned](quorum-1-seizure-across-a-handover-bans-honest-validators.md)
-- [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md): **open**
+- [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md)
 - [warden-7: a change of keys took a move back](warden-7-a-change-of-keys-takes-a-move-back.md)
 - [warden-9: a new machine silences its member's present validator](warden-9-a-new-machine-silences-the-present-one.md)
+- [laggard-1: a handover waited for the executor of a needed laggard](laggard-1-a-handover-waits-for-a-laggards-executor.md)
+- [laggard-3: a member that never caught up declared nothing](laggard-3-a-laggard-declares-nothing.md): **open**
 
 ## Accepted losses
 
@@ -193,6 +195,12 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [tide-2: a lease lasts longer at half speed](tide-2-a-lease-lasts-longer-at-half-speed.md)
 - [tide-3: one wrong clock moves the ledger's time](tide-3-one-wrong-clock-moves-the-ledgers-time.md)
 - [tide-4: older signers kept no elections](tide-4-older-signers-kept-no-elections.md): **open**
+- [ebb-7: a liar puts the ledger's time a day ahead](ebb-7-a-liar-puts-the-time-a-day-ahead.md): **open**
+- [flotsam-1: a signer that restarts never gets the commit](flotsam-1-a-signer-that-restarts-misses-the-commit.md)
+- [flotsam-2: an epoch without an election has no landmark](flotsam-2-an-epoch-without-a-landmark.md)
+- [flotsam-3: a lost epoch's commit undoes a receipt in the next loss](flotsam-3-a-lost-epochs-commit-undoes-a-receipt.md)
+- [porter-2: `accept-loss` calls a sound ending spoiled](porter-2-a-sound-ending-is-called-spoiled.md)
+- [porter-3: a clock that was once wrong moves the loss block](porter-3-a-clock-that-was-once-wrong.md)
 
 ## The ledger
 
@@ -237,7 +245,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [campaign-40: in a partition among 100, a client waited over 10 s](campaign-40-a-wait-in-a-partition.md): **open**
 - [campaign-41: under replays among 100, up to 3.6% of transfers were not acked](campaign-41-replays-among-100.md): **open**
 - [hosts-1: with a third down, the slowest survivor sets the pace](hosts-1-the-slowest-survivor-sets-the-pace.md): **open**
-- [campaign-45: a change of members waits for archives, and then for restores](campaign-45-a-change-waits-for-archives.md): **open**
+- [campaign-45: a change of members waits for archives, and then for restores](campaign-45-a-change-waits-for-archives.md)
 - [campaign-46: under siege, a client without a token waited 12 s](campaign-46-a-stranger-under-siege.md): **open**
 - [campaign-43: a member with late syncs stays 20 s behind for as long as it is busy](campaign-43-late-syncs-put-execution-off.md)
 - [known-18: a refusal that waited for its poll took everybody's room](known-18-a-waiting-refusal-took-the-room.md)
@@ -245,10 +253,10 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [known-28: among four, one liar drew history at full rate without end](known-28-one-liar-draws-history.md)
 - [known-32: among many heavy clients, light ones get no favour](known-32-light-clients-in-a-crowd.md)
 - [known-33: overload among 16 can halve the goodput](known-33-overload-among-16.md): **open**
-- [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md)
+- [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md): **open**
 - [swamped-1: a swamped survivor reads old pushes before fresh ones](swamped-1-old-pushes-before-fresh-ones.md): **open**
-- [squall-1: an idle network paces a laggard](squall-1-an-idle-network-paces-a-laggard.md): **open**
-- [squall-2: a slow disk and a crash stop all payments](squall-2-a-slow-disk-and-a-crash.md): **open**
+- [squall-1: an idle network paces a laggard](squall-1-an-idle-network-paces-a-laggard.md)
+- [squall-2: a slow disk and a crash stop all payments](squall-2-a-slow-disk-and-a-crash.md)
 - [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md): **open**
 - [brink-1: with f down, one slow member stopped every confirmed read](brink-1-slow-member-stops-reads-and-references.md)
 - [brink-2, quorum-2: a clock that steps 0.8 s ahead cuts the network to a quarter](brink-2-a-small-clock-step-throttles-the-network.md)
@@ -259,6 +267,10 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [turncoat-3: one liar made a chosen validator refuse its clients](turncoat-3-late-batches-shut-an-honest-validator.md)
 - [stall-1: the change of a wallet went to an issuer](stall-1-a-change-went-to-another-wallet.md)
 - [stall-2: an audit passed an archive that it had not read](stall-2-an-audit-passed-an-archive-that-it-had-not-read.md): **open**
+- [listed-13: a validator had all blocks, and still said "behind"](listed-13-behind-with-all-blocks.md): **open**
+- [listed-15: gaps of over 10 s that had no mark](listed-15-gaps-without-a-mark.md): **open**
+- [notary-1: with a third down, a slow voter stopped every read of the present](notary-1-a-slow-voter-stopped-reads.md)
+- [weight-1: one header's weight filled the room of all authors' pushes](weight-1-a-false-weight-fills-the-intake.md)
 
 ## Answers
 
@@ -451,13 +463,15 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [outer-10: coded history needed a call that the documents do not name](outer-10-coding-needed-a-bulk-delete.md)
 - [steward-1: an audit called a true archive false](steward-1-an-audit-called-a-true-archive-false.md)
 - [steward-2: an audit missed a block that was there](steward-2-an-audit-missed-a-block-that-was-there.md)
-- [steward-3: a short disk could not make a spoiled chunk again](steward-3-a-short-disk-lost-a-chunk.md): **open**
+- [steward-3: a short disk could not make a spoiled chunk again](steward-3-a-short-disk-lost-a-chunk.md)
 - [warden-2: a hung mount ended archiving until a restart](warden-2-a-long-hang-ended-archiving.md): **open**
 - [warden-6: an audit vouched for an archive with a gap](warden-6-an-audit-vouched-for-an-archive-with-a-gap.md)
 - [warden-8: a mended bucket key was never read](warden-8-a-mended-key-was-never-read.md)
 - [witness-3: with its archive away, a validator could not tell where a period ends](witness-3-an-absent-archive-hid-the-end-of-a-period.md)
 - [witness-6: a payment seemed to reach the archive after 16 minutes](witness-6-ten-minutes-in-real-time.md)
 - [witness-7: a page of a statement did not end after 2 s](witness-7-pages-did-not-end-after-two-seconds.md)
+- [claims-1: a start indexed the books' window on one thread](claims-1-a-start-indexes-the-window-on-one-thread.md)
+- [flotsam-4: a restart bars the remake from the archive's checkpoint](flotsam-4-a-restart-bars-the-remake.md): **open**
 
 ## The API and the process
 
@@ -522,7 +536,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 
 - [known-1: upgraded validators without signers fork the log](known-1-validators-without-signers-fork-the-log.md)
 - [known-17: a restart of two upgraded validators halts the network](known-17-a-restart-without-signers-halts.md)
-- [known-37: networks before protocol version 5 keep two mended bugs](known-37-before-version-5.md)
+- [known-37: networks before protocol version 5 keep two mended bugs](known-37-before-version-5.md): **open**
 - [members-4: after a move on an early network, its history is called false](members-4-early-move-called-false.md)
 - [members-5: on an early network, a member with a gap cannot declare itself ready](members-5-early-gap-cannot-declare.md)
 - [mends-2: a wiped member can call an early history a fork](mends-2-a-catch-up-on-an-early-move.md)
@@ -598,7 +612,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [final-1: a cancellation that met another note was not kept against a loss](final-1-a-cancellation-that-met-a-note-was-not-kept.md)
 - [final-2: eight fees hide the plain payment after them](final-2-eight-fees-hide-a-plain-payment.md)
 - [final-3: the first release pays what another folder has paid](final-3-the-first-release-pays-what-another-folder-has-paid.md): **open**
-- [final-4: a seizure of version 7 is made again](final-4-a-seizure-of-version-7-is-made-again.md): **open**
+- [final-4: a seizure of version 7 is made again](final-4-a-seizure-of-version-7-is-made-again.md)
 - [ledgerside-3: one key of a policy made look-ups and cancellations say "paid"](ledgerside-3-one-key-made-a-reference-look-paid.md)
 - [ledgerside-3: the connector's look-ups had rules of their own (also admitted-3, ledgerside-9 and remit-10)](ledgerside-3-the-connectors-look-ups.md)
 - [ledgerside-4: `payment sign` hid a reference that it used up](ledgerside-4-sign-hid-a-used-reference.md)
@@ -720,11 +734,12 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [handover-1: an order that a handover had made stale was called refused](handover-1-a-stale-order-was-called-refused.md)
 - [recount-1: a part settlement passed the check of zeros](recount-1-a-part-settlement-passed-the-check-of-zeros.md)
 - [recount-2: a fee was the main leg of a conversion](recount-2-a-fee-was-the-main-leg-of-a-conversion.md)
-- [recount-3: a credit in pesos stops the repeat of `wallet open`](recount-3-a-credit-stops-the-repeat-of-wallet-open.md): **open**
+- [recount-3: a credit in pesos stops the repeat of `wallet open`](recount-3-a-credit-stops-the-repeat-of-wallet-open.md)
 - [snail-1: a laggard passed a newcomer's declaration on, and payments stopped](snail-1-a-laggard-passes-a-declaration-on.md)
 - [snail-2: a laggard behind a handover gave no height](snail-2-a-laggard-behind-a-handover-gives-no-height.md)
 - [snail-3: a change of keys waited for a laggard without a bound](snail-3-a-change-of-keys-waits-without-a-bound.md)
-- [snail-4: a member that had ended an epoch took itself for awaited](snail-4-a-member-awaits-itself.md): **open**
+- [snail-4: a member that had ended an epoch took itself for awaited](snail-4-a-member-awaits-itself.md)
+- [listed-18: a first reading of a book starts again if it fails](listed-18-a-first-reading-starts-again.md): **open**
 
 ## `pay-file`
 
@@ -757,6 +772,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [payer-1: last month's file passed this month's totals](payer-1-last-months-file-passes-the-totals.md)
 - [payer-7: `pay-file` paid every row, and exited with 1](payer-7-a-paid-file-exits-with-1.md)
 - [abacus-6: the check of zeros saw only one transfer of a reference](abacus-6-the-check-of-zeros-saw-one-transfer.md)
+- [cashbox-3: the check of zeros used up another reference](cashbox-3-the-check-of-zeros-used-up-a-reference.md)
 
 ## The connector
 
@@ -842,9 +858,9 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [remit-9: a dead member's pass hides the wallet's own](remit-9-a-dead-pass.md)
 - [sluice-1: the advised encoding paid a reference again](sluice-1-the-advised-encoding-paid-again.md)
 - [sluice-2: a second rewind for one loss filed credits that the bank had booked](sluice-2-an-old-loss-filed-booked-credits.md)
-- [sluice-3: a wallet that came back to `--key` had a gap](sluice-3-a-wallet-that-came-back-had-a-gap.md): **open**
+- [sluice-3: a wallet that came back to `--key` had a gap](sluice-3-a-wallet-that-came-back-had-a-gap.md)
 - [sluice-4: the stop for a new wallet ended although nothing was filed](sluice-4-any-from-ended-the-stop.md)
-- [sluice-5: a batch to a listed firm swamps the group wallet's signer](sluice-5-remittances-swamp-the-group-signer.md): **open**
+- [sluice-5: a batch to a listed firm swamps the group wallet's signer](sluice-5-remittances-swamp-the-group-signer.md)
 - [sluice-6: an old payer's payment with a fee names no customer, and its repeat got 422](sluice-6-an-old-payers-customer-is-lost.md): **open**
 - [sluice-7: a single payment waited for a whole batch of refunds](sluice-7-a-batch-of-refunds-held-up-the-rest.md)
 - [sluice-8: a wallet that was added at a restore was filed behind the readers](sluice-8-a-wallet-that-was-added-at-a-restore.md)
@@ -856,7 +872,18 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [abacus-3: an acknowledged stretch swallowed credits that had been filed](abacus-3-an-acknowledged-stretch-swallowed-credits.md)
 - [abacus-4: a rewind filed an acknowledged credit](abacus-4-a-rewind-filed-an-acknowledged-credit.md)
 - [abacus-5: a restore of the machine posted an acknowledged credit](abacus-5-a-whole-restore-posted-an-acknowledged-credit.md)
-- [abacus-7: a restore of the machine forgets a gap that the bank has not answered](abacus-7-a-whole-restore-forgets-an-unanswered-gap.md): **open**
+- [abacus-7: a restore of the machine forgets a gap that the bank has not answered](abacus-7-a-whole-restore-forgets-an-unanswered-gap.md)
+- [abacus-8: a call that failed erased an acknowledgement](abacus-8-a-failed-call-erased-an-acknowledgement.md)
+- [cashbox-1: a second acknowledgement hid a credit that had been filed](cashbox-1-an-answered-gap-was-asked-about-again.md)
+- [cashbox-2: a connector's fast clock released open holds](cashbox-2-a-fast-clock-released-open-holds.md)
+- [cashbox-4: balances were dated in the future](cashbox-4-balances-were-dated-ahead.md)
+- [cashbox-5: a restore under a running connector ended its stop](cashbox-5-a-restore-ended-a-running-connectors-stop.md)
+- [cashbox-6: a loss undid the note of an acknowledgement](cashbox-6-a-loss-undid-the-note-of-an-acknowledgement.md)
+- [cashbox-7: a long acknowledgement never ended](cashbox-7-a-long-acknowledgement-never-ended.md)
+- [cashbox-8: an acknowledgement named no stop](cashbox-8-an-acknowledgement-named-no-stop.md)
+- [links-1: a copy does not find what a wallet that it lacks has paid outside the group](links-1-a-key-outside-the-group.md): **open**
+- [listed-19: a stop cut a connector's open calls](listed-19-a-stop-cut-open-calls.md): **open**
+- [notary-2: a connector did not start once its preferred validator had left](notary-2-no-start-after-a-validator-had-left.md)
 
 ## The ISO 20022 gateway
 
@@ -1003,3 +1030,4 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [lots-2: the lab's check knew no loss block](lots-2-the-check-knew-no-loss-block.md)
 - [lots-3: a simulated reading began while an archive was full](lots-3-a-reading-began-while-an-archive-was-full.md)
 - [lots-4: a test of flat memory compared two chance peaks](lots-4-a-ratio-of-two-peaks.md)
+- [flake-once: a scenario's cut-off raced its answer](flake-once-a-cut-off-raced-its-answer.md)
