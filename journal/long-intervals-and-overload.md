@@ -57,6 +57,7 @@ It was accepted, and ordered after its deadline. Such machines get intervals of 
 
 - **A cycle (D2)** takes the horizon's place in the window, the halving wait and the controller's memories. It is the longest of 2.5 s, one interval of each kind, and a batch's trip less the wait, and at most the horizon. So nothing changes while the horizon is under 2.5 s, as on all machines that we advise.
 - **The first window lasts 6 s at most.** It was a horizon of the first rate, and is filled before any wait shows. Among 100 such machines that was over 10 s of work.
+- **The way through (D1) counts a quarter of a cycle in the queue,** not a step. [That came last](#a-loss-that-real-processes-showed), so the tables below lack it.
 - **The SDK judges the load over a block interval,** if that is over a second.
 - **In a backlog that has lasted, transfers with under twice the usual latency left go last,** the newest first.
 
@@ -86,12 +87,34 @@ The order of the backlog alone, among 16 that are offered 1.3 times their capaci
 
 **Cost.** 16 validators on a third of a core, with intervals of 1 and 0.5 s and long deadlines, carried 16,100 in place of 16,600 under overload. Their median wait fell from 5.4 to 4.1 s.
 
+## A loss that real processes showed
+
+We then ran 16 real validators on one vCPU, with intervals of 2 s and deadlines of 8 s, offered 24,000 a second for 25 s. The short first window had halved what they carried, and the core was half idle.
+The way through was 10 s, so only an idle author took such a deadline, and each refusal narrowed the SDK's window. A large first window had hidden that. The way is now 7 s and the quorum's delay.
+
+| real, two runs each | acked, thousands of 600 | no answer | accepted, p99 in s |
+|---|--:|--:|--:|
+| before | 74; 95 | 1,133; 0 | 9.1; 6.6 |
+| the first window of 6 s | **46; 30** | 67; 112 | 5.7; 8.3 |
+| **that, and the shorter way** | 80; 79 | 432; 370 | 7.2; 5.9 |
+
+So this real case shows no gain, and had little to mend. In the simulator:
+
+| before, and as kept | acked | no answer, % |
+|---|--:|--:|
+| the same 16 | 3,610 and 3,595 a second | 1.9 and 0.0 |
+| 31, offered 20,000 | 4,665 and 5,206 a second | 9.2 and 1.2 |
+| 100 from a cold start, against the first window of 16 s | 6.5 and 17% | 12.0 and 4.3 |
+| `replay` among 31 | 99.2 and 99.5% | 0.1 and 0.1 |
+
+We have not run 100 real processes with these changes.
+
 ## What lost
 
 - **A cycle of the trip plus a batch interval.** It did as well in the simulator, but swings in the controller's model: the wait is too low an estimate of what the trip holds of it, so the cycle grows with the queue. Waits reached 7.4 s there, against 1.3 s with what we kept.
 - **A first window of 2.5 s.** From a cold start the rate needed over 20 s to reach the capacity.
 - **An idle author that asks for a trip and an interval too.** It took those 4.3% to 3.2%, in one seed.
-- **A way through (D1) from the measured trip.** At these intervals the present one is over 10 s, so a busy author takes a deadline of 8 s only when it is idle. With 1.5 trips and an interval, the network carried 5,800 to 6,200, but 3 to 4% got no answer. With two trips it had 1% and no gain.
+- **A way through (D1) from the measured trip.** With 1.5 trips and an interval, the network carried 5,800 to 6,200, but 3 to 4% got no answer. With two trips it had 1% and no gain.
   Blocks come every 2 s, so a batch that misses one more than usual is too late. We chose the answer over the rate.
 - **That rule at all times,** and not only while room is scarce. A long trip then refused everything, so that no shorter one was ever measured: gaps of 14 to 20 s.
 

@@ -10,6 +10,7 @@ mod own_batches;
 mod sealing;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hashbrown::HashSet;
 use tidewater_protocol::{
@@ -126,7 +127,7 @@ impl Author {
     }
 
     /// What clients may still bring: as much as we can seal or hand off within a short wait (D1).
-    pub fn room(&self, now: Uptime, limits: &Limits) -> Room {
+    pub fn room(&self, now: Uptime, cycle: Duration, limits: &Limits) -> Room {
         let standing_bytes = step_bytes(self.grants.window_bytes());
         let own_bytes = (self.sealable_bytes(limits) + standing_bytes).min(limits.soon_bytes());
         let most_bytes = if self.queue.next_wait(now) > limits.period() {
@@ -142,7 +143,7 @@ impl Author {
             // The busiest client may have gone a transfer beyond its room.
             reserve_bytes: standing_bytes.min(limits.soon_bytes()).max(2 * CAP_BYTES_PER_TRANSFER),
             retry_after: limits.retry_after(),
-            horizon: limits.way_through() * u32::from(!self.in_flight.is_empty()),
+            horizon: limits.way_through(cycle) * u32::from(!self.in_flight.is_empty()),
             needed_at: if hands_off { Uptime(0) } else { self.next_beat_at },
         }
     }

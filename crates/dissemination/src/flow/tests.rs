@@ -86,6 +86,14 @@ fn d2_the_longest_intervals_let_no_queue_outlast_a_deadline() {
     assert!(share > 0.9 && wait_s < 5.0, "{share} of the rate, and {wait_s} s");
 }
 
+/// Otherwise only an idle author would take such a transfer, and the machines would stand half idle.
+#[test]
+fn d1_the_longest_intervals_leave_a_way_through_for_a_deadline_of_eight_seconds() {
+    let Subject(controller, limits) = subject_with(2_000, Config::default());
+    let way = limits.way_through(controller.cycle(&limits));
+    assert!(way < Duration::from_millis(7_500), "{way:?}");
+}
+
 /// Among a hundred, a twelfth of a core carries hardly more than the first rate.
 #[test]
 fn d2_nor_does_a_first_window_that_is_filled_at_once() {
