@@ -179,8 +179,36 @@ fn e14_one_voucher_is_enough_if_a_seal_names_its_checkpoint() {
     let mut script = Script::new(&network, [honest(&network), silent(), silent()]);
     script = script.run_for(30);
     assert_eq!(script.written, []);
-    script.joiner.sealed = Some(description(&network).manifest.offer().manifest);
+    let offer = description(&network).manifest.offer();
+    script.joiner.sealed = Some((offer.height, offer.manifest));
     script.run_for(30).assert_joined(&network);
+}
+
+/// A seal names a checkpoint's height and digest. The rest of an offer is its sender's word.
+#[test]
+fn e14_a_liar_that_offers_the_sealed_checkpoint_falsely_stops_no_join_and_takes_no_link() {
+    let network = TestNetwork::new(4);
+    let offer = description(&network).manifest.offer();
+    let liar = |false_one: Offer| -> Peer {
+        Box::new(move |it| {
+            (*it == HistoryRequest::Offers).then(|| HistoryReply::Offers(vec![false_one]))
+        })
+    };
+    let run = |peers| {
+        let mut script = Script::new(&network, peers);
+        script.joiner.sealed = Some((offer.height, offer.manifest));
+        script.run_for(10)
+    };
+    let at_its_height = || -> Peer {
+        let (honest, there) = (honest(&network), HistoryRequest::Description(offer.height));
+        Box::new(move |it| honest(it).filter(|_| [&HistoryRequest::Offers, &there].contains(&it)))
+    };
+    let late = Offer { timestamp: Timestamp(u64::MAX / 2), ..offer };
+    for false_one in [Offer { height: Height(u64::MAX), ..late }, late] {
+        run([at_its_height(), at_its_height(), liar(false_one)]).assert_joined(&network);
+        let script = run([silent(), silent(), liar(false_one)]);
+        assert!(!script.joiner.needs_the_link(script.now));
+    }
 }
 
 /// The one member with that checkpoint has joined from it, and has no seal yet.

@@ -65,9 +65,9 @@ impl Collector {
         self.sealed.as_ref().map_or(Height(0), |it| it.statement.seal.height)
     }
 
-    /// The checkpoint of a sealed cut that we have yet to make.
-    pub fn checkpoint_ahead(&self) -> Option<Digest> {
-        self.ahead.as_ref().map(|it| it.statement.seal.checkpoint)
+    /// The height and the checkpoint of a sealed cut that we have yet to make.
+    pub fn checkpoint_ahead(&self) -> Option<(Height, Digest)> {
+        self.ahead.as_ref().map(|it| (it.statement.seal.height, it.statement.seal.checkpoint))
     }
 
     /// Whether seals wait for some member's execution, so that the write log cannot be trimmed.
