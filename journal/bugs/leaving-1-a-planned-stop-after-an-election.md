@@ -15,6 +15,8 @@ So the next winner's stay is 128 s, then an hour, then a day. In a rolling resta
 **Fix.** A leader that is leaving during a long stay passes the lead on at once, to an heir that it draws by lot among all who are fit to lead. The heir serves the rest of the stay.
 The stop would have brought an election, which is a lot among the same members, so the odds need no new model. The lot is the hash of the last block and the member's index, so a liar gains nothing by its claim, or by withdrawing it.
 
+On real processes, after a leader's crash and return, three stops of the leader in a row took 1.1 to 1.2 s and failed no round. With `a2ceeff6` each took 4.0 to 4.1 s and failed one.
+
 **Tests.** `l3_a_planned_stop_soon_after_an_election_costs_no_round` has lost its mark, and the check from outside no longer excuses an elected leader's stop.
 `l3_a_leaving_winner_draws_its_heir_by_lot_and_that_serves_the_rest_of_its_stay` replaces a test that such a leader keeps the lead. It has that test's attack: a liar that claims the best place.
 

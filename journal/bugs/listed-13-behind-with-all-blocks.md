@@ -7,4 +7,4 @@
 
 **Test.** `c5_a_slow_quorums_commits_keep_a_validator_ready_but_are_no_witness`.
 
-**What is left.** The run among 300 did not end in the time that we had for it. Among 100 on a quarter of a core, neither the old build nor the new one ended so.
+**What is left.** We stopped the run among 300 after 28 minutes of CPU time, when it held 40 GB. Among 100 on a quarter of a core, neither the old build nor the new one ended so.
