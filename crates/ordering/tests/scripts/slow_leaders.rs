@@ -270,3 +270,18 @@ fn l3_when_all_leave_together_nobody_waits_for_an_heir() {
     network.everyone().into_iter().for_each(|index| set_leaving(&mut network, index, true));
     network.within(ms(1_500), |it| it.everyone().into_iter().all(|index| may_leave(it, index)));
 }
+
+#[test]
+fn l3_a_leader_that_cannot_pass_the_lead_on_may_still_leave() {
+    let mut network = after_an_election(Network::local(4));
+    let winner = network.leader();
+    network.meddle(|letter| {
+        letter.is_lost = matches!(letter.message, Message::Proposal(_) | Message::Complaint(_));
+    });
+    set_leaving(&mut network, winner, true);
+    network.run(LONGEST_LEAVING - ms(1));
+    assert!(!may_leave(&network, winner));
+    network.run(ms(1));
+    assert!(may_leave(&network, winner));
+    assert_eq!(network.machine(winner).status().leader.map(|it| it.0), Some(winner));
+}
