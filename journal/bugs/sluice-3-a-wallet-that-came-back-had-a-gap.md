@@ -28,6 +28,6 @@ The first fix read statements, left out a feed that may read the log, and answer
 
 **Tests.** `a_gap_that_an_earlier_release_has_left_stops_the_feed`, and `a_gap_of_an_earlier_release_stops_a_feed_that_may_now_read_the_log`, which has lost its mark.
 
-**Cost.** One pass over the stored movements for each currency, and up to two dated balances for each account that has moved. Readers wait for that. Progress is kept after each 1,024 wallets. Not timed.
+**Cost.** One pass over the stored movements for each currency, and up to two dated balances for each account that has moved. Readers wait for that. Progress is kept after each 1,024 wallets. See [bursar-7](bursar-7-the-comparison-was-slow-for-many-wallets.md) for many wallets. A long history has not been timed.
 
 **Still open.** A feed with a member's token and no pass cannot count a wallet whose key it lacks ([bursar-1](bursar-1-an-upgrade-stopped-a-feed-with-a-token.md)). To compare that with the log would keep readers waiting for the whole log. `a_feed_with_a_members_token_and_a_customers_wallet_answers_after_an_upgrade` is marked for it.

@@ -27,6 +27,8 @@ const WALLETS_AT_ONCE: usize = 1024;
 const ACCOUNTS_AT_ONCE: usize = 64;
 /// The most that the database counts at once. That leaves connections for the feed.
 const COUNTS_AT_ONCE: usize = 4;
+/// A wallet with so few transfers is read whole, which needs no dated balance.
+const SHORT_HISTORY: u64 = 64;
 /// The most rows that one statement counts, so that it ends well within its timeout.
 const ROWS_AT_ONCE: i64 = 20_000;
 
@@ -65,7 +67,10 @@ impl Watchlist {
                 doubted => doubted?,
             };
             done += some.len();
-            let missing = self.gaps_of(doubted, end, payer).await?;
+            // Each kind is read from its earliest beginning.
+            let (whole, parts) = doubted.into_iter().partition(|it| it.1.0 == 0);
+            let mut missing = self.gaps_of(whole, end, payer).await?;
+            missing.extend(self.gaps_of(parts, end, payer).await?);
             if self.undone_from(&payer.client).await?.is_some() {
                 return Err(ReadError::Undone.into());
             }
@@ -83,7 +88,8 @@ impl Watchlist {
         Ok(self.store.write(update.bind(cursor.returns)).await?)
     }
 
-    /// Those with an account that has had more transfers than were filed, from their positions up to `end`.
+    /// Those with an account that may have had more transfers than were filed, from their positions up to `end`.
+    /// Each comes with the position from which to read it.
     async fn with_other_counts(
         &self,
         wallets: &[(WalletId, Position)],
@@ -95,13 +101,17 @@ impl Watchlist {
         self.has_compared_its_own.store(false, SeqCst);
         for (summary, &(wallet, start)) in findings.summaries().zip(wallets) {
             let moved = summary.accounts.iter().filter(|it| it.latest >= Some(start));
-            accounts.extend(moved.map(|&it| (wallet, start, it)));
+            let is_short = summary.accounts.iter().map(|it| it.count).sum::<u64>() <= SHORT_HISTORY;
+            accounts.extend(moved.map(|&it| (wallet, start, it, is_short)));
         }
         let turns = &Semaphore::new(COUNTS_AT_ONCE);
-        let compare = |(wallet, start, account): (WalletId, Position, AccountSummary)| async move {
+        let compare = |(wallet, start, account, is_short): (_, _, AccountSummary, bool)| async move {
             let turn = turns.acquire().await;
             let filed = self.store.count_filed(wallet, account.currency, start..end).await?;
             drop(turn);
+            if is_short {
+                return Ok((account.count != filed).then_some((wallet, Position(0))));
+            }
             let count = |position| count_before(client, wallet, account.currency, position);
             let all = if account.latest < Some(end) { account.count } else { count(end).await? };
             let agrees = all == filed || all == filed + count(start).await?;
@@ -125,8 +135,7 @@ impl Watchlist {
             let Stretch { end: mark, records, .. } = follower.try_next().await?;
             let positions = reached..mark.position.clamp(reached, end);
             reached = positions.end;
-            let unfiled = self.unfiled(records, positions).await?;
-            for (position, wallet) in unfiled.into_iter().filter(|it| wallets.contains(&it.1)) {
+            for (position, wallet) in self.unfiled(records, positions, &beginnings).await? {
                 gaps.entry(wallet).or_insert([position; 2])[1] = Position(position.0 + 1);
             }
         }
@@ -140,16 +149,21 @@ impl Watchlist {
         Ok(missing)
     }
 
-    /// The movements in these records that the database should have, and lacks. They ascend.
+    /// These wallets' movements in these records that the database should have, and lacks. They ascend.
     async fn unfiled(
         &self,
         mut records: Vec<LogRecord>,
         positions: Range<Position>,
+        wallets: &HashMap<WalletId, Position>,
     ) -> Result<Vec<(Position, WalletId)>, FeedError> {
         records.retain(|it| positions.contains(&it.position));
         let mut due = wanted(&records, &self.cursor().await?.1);
-        for it in self.store.filed(positions.clone()).await? {
-            due.remove(&(Position(it.position), it.wallet));
+        due.retain(|it| wallets.contains_key(&it.1));
+        // A member's feed may have billions of other wallets' movements between them.
+        for wallet in HashSet::<_>::from_iter(due.iter().map(|it| it.1)) {
+            for position in self.store.filed_positions(wallet, positions.clone()).await? {
+                due.remove(&(position, wallet));
+            }
         }
         let unpruned = self.store.filed_by_earlier_release().await?.start;
         Ok(due.into_iter().filter(|it| it.0 >= unpruned).collect())

@@ -95,18 +95,27 @@ impl Store {
         decode(query_as(select).fetch_all(&self.readers).in_time().await?)
     }
 
-    /// Its parts between the positions at which the wallet has been filed.
-    pub(crate) async fn unfiled_parts(&self, whole: Omission) -> sqlx::Result<Vec<Omission>> {
-        let Range { start, end } = whole.since.0.cast_signed()..whole.until.0.cast_signed();
+    /// Those among these at which the wallet has been filed. They ascend, and may repeat.
+    pub(crate) async fn filed_positions(
+        &self,
+        wallet: WalletId,
+        Range { start, end }: Range<Position>,
+    ) -> sqlx::Result<Vec<Position>> {
         let select = query_scalar::<_, i64>(
             "SELECT number FROM movements WHERE wallet = $1 AND number > $2 AND number <= $3 \
             GROUP BY number ORDER BY number",
         );
-        let select = select.bind(whole.wallet.to_string()).bind(start * NUMBERS_PER_POSITION);
-        let filed = select.bind(end * NUMBERS_PER_POSITION).fetch_all(&self.readers);
+        let [after, last] = [start, end].map(|it| it.0.cast_signed() * NUMBERS_PER_POSITION);
+        let filed = select.bind(wallet.to_string()).bind(after).bind(last).fetch_all(&self.readers);
+        let position =
+            |number: i64| Position(((number - 1) / NUMBERS_PER_POSITION).cast_unsigned());
+        Ok(filed.in_time().await?.into_iter().map(position).collect())
+    }
+
+    /// Its parts between the positions at which the wallet has been filed.
+    pub(crate) async fn unfiled_parts(&self, whole: Omission) -> sqlx::Result<Vec<Omission>> {
         let (mut parts, mut since) = (Vec::new(), whole.since);
-        for number in filed.in_time().await? {
-            let until = Position(((number - 1) / NUMBERS_PER_POSITION).cast_unsigned());
+        for until in self.filed_positions(whole.wallet, whole.since..whole.until).await? {
             parts.push(Omission { since, until, ..whole });
             since = Position(until.0 + 1);
         }
