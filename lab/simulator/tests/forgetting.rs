@@ -124,7 +124,7 @@ fn p6_holds_when_they_return_with_disks_that_are_56_s_old() {
 fn e14_they_join_from_a_sealed_checkpoint_if_they_have_missed_much() {
     let faults =
         "[[fault]]\nkind = 'rollback'\nwho = [0, 1, 2, 3, 4]\nat_s = 120\nfor_s = 1\nage_s = 116";
-    let gap_s = gap_s(Scenario::at_target(7, 0, 128), (40_000.0, 125.0), faults);
+    let gap_s = gap_s(Scenario::at_target(7, 0, 512), (40_000.0, 125.0), faults);
     assert!(gap_s < 10, "no receipt for {gap_s} s");
 }
 
