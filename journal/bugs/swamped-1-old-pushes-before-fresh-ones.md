@@ -5,7 +5,7 @@
 **Cause.** There are two. The member fetched its past many times over, into its own queue. And each of its 99 links holds about 2 MiB of old pushes that no author can withdraw, which it must read before it can vouch again.
 
 **Fix.** The member no longer fetches into its own queue ([D13, D22](../the-past-on-spare-time.md#fetching-into-its-own-queue)). With that alone, the same seed among 100 had a longest gap of 2.1 s and a p99 of 4.5 s, so P6 held. It carried 96% of the load, where the situation asks for 97.
-It now also [declines pushes](../declining-pushes.md) while nobody needs it, and is spared checks from the moment of the crash (D25).
+It now also [declines pushes](../declining-pushes.md) while nobody needs it, and is spared checks from the moment of the crash (D25). We have no run among 100 with that.
 
 **Tests.** `overdue.rs` and `sparing.rs` among dissemination's scripts, `d13_a_survivor_whose_fetches_time_out_in_its_own_queue_does_not_fetch_its_past_many_times`, and `d25_a_swamped_survivor_has_no_long_queue_of_pushes_when_it_is_needed`.
 
