@@ -62,7 +62,7 @@ At e1801c09, seed 43000000 among 100 gave a p99 of 4.8 s, and all were ready aft
 Help now begins within 2 s, where it took 10. That seed among 31 gives 1.8 s and 29 s, and holds, so its mark is gone. Seeds 0 to 4 then gave 1.6 to 1.8 s, and 25 to 29 s. Test: `d16_a_batch_from_before_its_authors_outage_does_not_count_as_late`.
 
 **A draft of D25 made it far worse among 100:** 11.0 s, and 12.4 s without the fix above. 19 of the 33 returners declined pushes for a moment, since they had missed some while they connected. They then counted as slow for 6 s, and declined parcels.
-A member now declines for missing pushes only if no fresh one comes at all. No returner then declined, in that seed or among 31, but **we have no finished run among 100 with that rule.**
+A member now declines for missing pushes only if no fresh one comes at all. No returner then declined, in that seed or among 31. With that rule, seed 43000001 among 100 gave 4.5 s and 38 s, which is about what we began with. Such a run takes 15 GB and 20 minutes.
 
 **What is left among 100,** from that draft's trace. Survivors' uplinks are full for about 14 s. Pushes come 90 ms late, which shrinks every window to a quarter, the returners' too, so those decline most parcels although their uplinks are idle. Backlogs get only the floor meanwhile.
 Accepted transfers waited 3.8 to 3.9 s at the 99th percentile in every variant, and the longer tail is that of refused ones. We suspected that the pace (D2) feeds this, since larger batches take longer to send to 99 peers. To take three times the lateness off it gave 9.6 s in that draft, which is no clear gain, so we left it.
