@@ -37,6 +37,18 @@ A test from outside broke the first form three times within half an hour.
 
 The first fix made each member fetch the highest block before it answered for it. A simulated crash then fell inside the longer roll call, and stopped payments for 26 s. So a member now says where its commits end, and is not asked about any block beyond that.
 
+## A signer whose disk is full
+
+We took it that a signer which cannot keep a commit does not vote either. A full one does, since its mark is written in place ([jetsam-1](bugs/jetsam-1-a-full-signer-bars-lookups.md), [jetsam-2](bugs/jetsam-2-a-restart-forgets-the-commit-that-a-full-signer-lacks.md)).
+
+| option | verdict |
+|---|---|
+| It refuses to vote, or receipts wait for it. | A full disk would then cost payments, against a fault that also needs an accepted loss. |
+| Note the height up to which it has all, and find the later elections at a start. | Those blocks may have left the write log by then. |
+| Sign "expired" once the commit is in the data folder. | That folder is what a loss takes. |
+| **Save the waiting commits in the data folder.** | Chosen. It covers restarts, for any cause and length, but not a rejection whose folder is lost meanwhile. |
+| **Reserve room at the signer.** | Chosen too. It covers that rejection and keeps "expired" going, but only for 4 MiB. |
+
 ## How we know
 
 - The model checks that no later QC or candidate passes over a final block. So a block with a final sibling was never final.

@@ -1,6 +1,7 @@
 //! The node's dealings with its signer: requests go out, and answers and news go to the core.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
@@ -37,7 +38,7 @@ pub(crate) struct Signer {
     pub(crate) has_answered_the_start: bool,
     link: Link,
     standing: Arc<Mutex<Standing>>,
-    unkept: Arc<Mutex<Unkept>>,
+    unkept: Arc<Unkept>,
     mailboxes: Arc<Mailboxes>,
     metrics: Arc<Metrics>,
 }
@@ -47,6 +48,7 @@ impl Signer {
         custody: Custody,
         recall: Option<LateRecall>,
         seat: &Seat,
+        data: &Path,
         mailboxes: &Arc<Mailboxes>,
         metrics: &Arc<Metrics>,
     ) -> Result<Self, NodeError> {
@@ -89,7 +91,7 @@ impl Signer {
             has_answered_the_start,
             link,
             standing,
-            unkept: Arc::default(),
+            unkept: Arc::new(Unkept::open(data)),
             mailboxes,
             metrics,
         })
@@ -107,7 +109,7 @@ impl Signer {
     /// Carries out an [`Action::Sign`](tidewater_validator::Action::Sign).
     pub(crate) fn sign_for_core(&self, seat: &Seat, unsigned: Unsigned) {
         if let Unsigned::Landmark(commit) = unsigned {
-            self.unkept.lock().push(seat.committee.epoch(), commit);
+            self.unkept.push(seat.committee.epoch(), commit);
             return self.offer_landmark(seat);
         }
         let (queue, kind) = match &unsigned {
@@ -135,13 +137,19 @@ impl Signer {
         });
     }
 
-    /// Sends the oldest commit that the signer has yet to keep, if that is due (S15).
-    pub(crate) fn offer_landmark(&self, seat: &Seat) {
+    /// Saves the commits that the signer has yet to keep, and tries it again (S15). It blocks.
+    pub(crate) fn tend_landmarks(&self, seat: &Seat) {
+        self.unkept.tend();
+        self.offer_landmark(seat);
+    }
+
+    /// Sends the oldest of those, if that is due.
+    fn offer_landmark(&self, seat: &Seat) {
         let is_present = self.standing.lock().contact.is_present();
-        let next = is_present.then(|| self.unkept.lock().next()).flatten();
+        let next = is_present.then(|| self.unkept.next()).flatten();
         let (Some((epoch, commit)), unkept) = (next, self.unkept.clone()) else { return };
         self.link.ask((&seat.caller, Queue::Reads), Request::Keep(epoch, commit), move |reply| {
-            unkept.lock().on_answer(matches!(reply, Some(Reply::Kept(_))));
+            unkept.on_answer(matches!(reply, Some(Reply::Kept(_))));
         });
     }
 
@@ -151,7 +159,7 @@ impl Signer {
         let request = Request::Sign(vec![seat.committee.message(statement)]);
         let signature = self.ask(seat, Queue::Reads, request)?.into_signatures().pop()?;
         // S15: "expired" must not outlast the commit that it rests on.
-        if S::KIND == Expired::KIND && !self.unkept.lock().is_empty() {
+        if S::KIND == Expired::KIND && !self.unkept.is_empty() {
             return None;
         }
         Some(EpochShare {

@@ -37,6 +37,7 @@ mod wire;
 pub use desk::Desk;
 pub use files::{check_network, check_private, name_network};
 pub use keys::Keys;
+pub use landmarks::{MOST_COMMIT_BYTES, MOST_COMMITS};
 pub use left_out::{Acceptance, LeftOut, Lineage};
 pub use link::{Caller, Link, Queue, call_once};
 pub use marks::Marks;

@@ -430,7 +430,7 @@ impl NodeBackend {
                     Lookup::Settled(entry.transfer, entry.receipt)
                 }
                 Ok(replica::Lookup::Expired(it)) if seat.0.is_member() => {
-                    Lookup::Expired(sign(seat, &it)?)
+                    sign(seat, &it).map_or(Lookup::Behind, Lookup::Expired)
                 }
                 Ok(replica::Lookup::Pending) => Lookup::Pending,
                 Err(ReadError::Uncertified) => return Ok(None),

@@ -126,7 +126,7 @@ impl<'a> Start<'a> {
         let memory = memory.for_epoch(&seat.epochs, guests, restored.executed_timestamp);
         let machine = machines.make(&seat, &memory, restored, clock.now());
 
-        let signer = Signer::connect(custody, recall, &seat, &mailboxes, &metrics)?;
+        let signer = Signer::connect(custody, recall, &seat, &config.data, &mailboxes, &metrics)?;
         let (publisher, progress) = watch::channel(Progress::at_start());
         let queries = Queries::new(reader, progress, config, &clock, &mailboxes, runtime.handle());
         let decoder = Decoder { mailboxes: mailboxes.clone(), metrics: metrics.clone() };

@@ -37,7 +37,7 @@ pub(crate) fn tend_membership(parts: &Parts) -> Result<(), Stop> {
             }
         }
         note_undone_handovers(parts, &seat);
-        parts.signer.offer_landmark(&seat);
+        parts.signer.tend_landmarks(&seat);
         reader.set_link_keys(parts.identity.keyring.link_keys());
         parts.erase_retired_keys(&seat);
         let has_new_block = reader.head().height > seat.committee.root().height;

@@ -59,11 +59,37 @@ fn s15_only_the_oldest_commits_go_and_only_beyond_a_limit() {
         (keys.committee.network(), Epoch(0), commit_of(&keys, 1)),
     );
     kept.keep(&record).unwrap();
-    (1..MOST_FILES as u64).for_each(|it| fs::write(kept.path_of(it), []).unwrap());
+    (1..MOST_COMMITS as u64).for_each(|it| fs::write(kept.path_of(it), []).unwrap());
     kept.keep(&record).unwrap();
     let numbers = || Vec::from_iter(kept.list().unwrap().into_iter().map(|(number, _)| number));
-    assert_eq!(numbers(), Vec::from_iter(1..=MOST_FILES as u64));
-    File::create(kept.path_of(4_000)).unwrap().set_len(MOST_BYTES).unwrap();
+    assert_eq!(numbers(), Vec::from_iter(1..=MOST_COMMITS as u64));
+    File::create(kept.path_of(4_000)).unwrap().set_len(MOST_COMMIT_BYTES).unwrap();
     kept.keep(&record).unwrap();
-    assert_eq!(numbers(), Vec::from_iter(4_001..=MOST_FILES as u64 + 1));
+    assert_eq!(numbers(), Vec::from_iter(4_001..=MOST_COMMITS as u64 + 1));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn s15_a_commit_that_cannot_be_written_leaves_no_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("0");
+    std::os::unix::fs::symlink("/dev/full", &path).unwrap();
+    assert_eq!(write_whole(&path, &[1]).unwrap_err().kind(), StorageFull);
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn s15_a_full_disk_takes_commits_until_the_reserve_is_used_up() {
+    let (folder, keys) = (tempfile::tempdir().unwrap(), TestNetwork::new(1));
+    let (kept, size_bytes) = (LandmarkFolder::of(folder.path()), (640 << 10) - 1);
+    for _ in 0..2 {
+        kept.keep(&(keys.committee.network(), Epoch(0), commit_of(&keys, 1))).unwrap();
+        let reserved = || folder.path().join(RESERVE_FILE).metadata().unwrap().len();
+        let fits = |count: &u64| {
+            let has_room = || reserved() + count * size_bytes <= RESERVE_BYTES;
+            let write = || has_room().then_some(()).ok_or(StorageFull.into());
+            kept.with_room_for(size_bytes, write).is_ok()
+        };
+        assert_eq!((1..10).take_while(fits).count(), 6);
+    }
 }

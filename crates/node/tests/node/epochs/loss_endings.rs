@@ -1,6 +1,7 @@
 //! Which loss block ends an acceptance, and which orders outlive it (S14).
 
 use std::fs;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
@@ -11,7 +12,8 @@ use tidewater_node::{Hooks, accept_loss_without};
 use tidewater_ordering::Message::Proposal;
 use tidewater_ordering::VotingRecord;
 use tidewater_protocol::{
-    NetworkId, Now, Parameters, Rank, Timestamp, Transfer, TransferOrder, Uptime, codec,
+    Commit, Epoch, NetworkId, Now, Parameters, Rank, Timestamp, Transfer, TransferOrder, Uptime,
+    codec,
 };
 use tidewater_testkit::expect_failure;
 use tidewater_validator::{Action, Input, Machine, Message, Status};
@@ -264,31 +266,44 @@ fn voted_until(testnet: &Testnet, index: usize) -> Option<Timestamp> {
 
 #[test]
 fn s14_a_kept_block_that_the_lost_ones_had_replaced_pays_nothing() {
-    assert_that_a_replaced_block_pays_nothing(&[], false);
+    assert_that_a_replaced_block_pays_nothing(&[], &[], false);
 }
 
 #[test]
 fn s15_a_replaced_block_pays_nothing_if_one_signer_is_left_and_a_member_is_left_out() {
-    assert_that_a_replaced_block_pays_nothing(&[1], true);
+    assert_that_a_replaced_block_pays_nothing(&[1], &[], true);
 }
 
 #[test]
 fn s15_a_replaced_block_pays_nothing_although_the_signers_have_lost_their_votes() {
     expect_failure("ebb-3", "the expired order is paid", || {
-        assert_that_a_replaced_block_pays_nothing(&OTHERS, false);
+        assert_that_a_replaced_block_pays_nothing(&OTHERS, &[], false);
     });
 }
 
-fn assert_that_a_replaced_block_pays_nothing(lost_signers: &[usize], is_3_left_out: bool) {
+#[test]
+fn s15_a_replaced_block_pays_nothing_although_the_signers_could_keep_no_commit() {
+    expect_failure("ebb-3", "the expired order is paid", || {
+        assert_that_a_replaced_block_pays_nothing(&[], &OTHERS, false);
+    });
+}
+
+fn assert_that_a_replaced_block_pays_nothing(
+    lost_signers: &[usize],
+    full_signers: &[usize],
+    is_3_left_out: bool,
+) {
     let later = || ahead_by(Duration::from_secs(600));
     let replaced = || {
         let (mut testnet, order) = certified_at_member_0()?;
         let restore = back_up_homes(&testnet, &OTHERS);
+        let bars = Vec::from_iter(full_signers.iter().map(|&index| bar_commits(&testnet, index)));
         OTHERS.into_iter().for_each(|index| testnet.start(index, later()));
         OTHERS.into_iter().for_each(|index| testnet.wait_for_readiness(index, "ready"));
         let is_expired = |it| testnet.pay(it, &order).err() == Some(Reason::DeadlinePassed);
         let is_expired = OTHERS.into_iter().all(is_expired);
         OTHERS.into_iter().for_each(|index| testnet.stop(index));
+        bars.into_iter().for_each(|it| fs::remove_file(it).unwrap());
         restore();
         is_expired.then_some((testnet, order))
     };
@@ -397,12 +412,10 @@ fn h11_a_member_that_has_just_been_cut_off_gives_no_void_receipt() {
 #[test]
 fn s15_a_commit_is_sent_until_the_signer_has_it_and_nothing_is_called_expired_meanwhile() {
     let mut testnet = Testnet::running(1);
-    let folder = testnet.mark_path(0).with_file_name("signer.commits");
     let passed = testnet.now();
     let order = payer().sign(&TransferOrder { deadline: passed, ..testnet.order() }).unwrap();
     testnet.stop(0);
-    _ = fs::remove_dir_all(&folder);
-    fs::write(&folder, "").unwrap();
+    let folder = bar_commits(&testnet, 0);
     testnet.start(0, Hooks::default());
     pay(&testnet, 0);
     let path = format!("/v1/transfers/{}", order.id());
@@ -411,4 +424,51 @@ fn s15_a_commit_is_sent_until_the_signer_has_it_and_nothing_is_called_expired_me
     fs::remove_file(&folder).unwrap();
     wait_until("it is called expired", is_expired);
     assert!(fs::read_dir(&folder).unwrap().next().is_some());
+}
+
+/// Has a stopped member's signer refuse every commit, until the file that it returns is deleted.
+fn bar_commits(testnet: &Testnet, index: usize) -> PathBuf {
+    let folder = testnet.mark_path(index).with_file_name("signer.commits");
+    _ = fs::remove_dir_all(&folder);
+    fs::write(&folder, "").unwrap();
+    folder
+}
+
+#[test]
+fn s15_an_expired_order_that_waits_for_the_signer_bars_no_other_lookup() {
+    let mut testnet = Testnet::running(1);
+    let passed = testnet.now();
+    let order = payer().sign(&TransferOrder { deadline: passed, ..testnet.order() }).unwrap();
+    testnet.stop(0);
+    bar_commits(&testnet, 0);
+    testnet.start(0, Hooks::default());
+    pay(&testnet, 0);
+    let paid = testnet.transfer();
+    testnet.pay(0, &paid).unwrap();
+    let path = format!("/v1/lookups?ids={},{}", paid.id(), order.id());
+    wait_until("the lookup gives the receipt, and no verdict", || {
+        let (_, text) = get(testnet.configs[0].api.listen, &path);
+        text.contains("receipt") && text.contains("behind")
+    });
+}
+
+#[test]
+fn s15_a_commit_that_the_signer_lacks_outlasts_a_restart() {
+    let mut testnet = Testnet::running(1);
+    testnet.stop(0);
+    let folder = bar_commits(&testnet, 0);
+    testnet.start(0, Hooks::default());
+    pay(&testnet, 0);
+    let path = testnet.configs[0].data.join("unkept-commits");
+    wait_until("the commit is saved", || path.exists());
+    let (_, commit) = <(Epoch, Commit)>::deserialize(&mut &fs::read(&path).unwrap()[..]).unwrap();
+    // More blocks than a start looks back on.
+    (0..50).for_each(|_| _ = pay(&testnet, 0));
+    testnet.stop(0);
+    fs::remove_file(&folder).unwrap();
+    testnet.start(0, Hooks::default());
+    wait_until("the signer has all", || !path.exists());
+    let first = fs::read(folder.join("0")).unwrap();
+    let (.., kept) = <(NetworkId, Epoch, Commit)>::deserialize(&mut &first[..]).unwrap();
+    assert_eq!(kept.tip(), commit.tip());
 }
