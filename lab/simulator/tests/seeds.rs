@@ -316,6 +316,15 @@ fn outage_with_lucky_liars(seed: u64) -> Run {
     situation.simulate(&scenario, None)
 }
 
+/// How many were patient, of the liars' `wins` and the election that was under way before them.
+fn patient_rounds(run: &Run, wins: u64) -> u64 {
+    let pairs = run.chain.windows(2);
+    let outage =
+        pairs.max_by_key(|it| it[1].header().timestamp.since(it[0].header().timestamp)).unwrap();
+    let rounds = run.chain.last().unwrap().header().round.0 - outage[0].header().round.0;
+    (rounds.saturating_sub(wins + 1)..rounds).filter(|it| *it > 0 && it % 8 == 0).count() as u64
+}
+
 /// One of the seven is patient. The outage ends with the rehearsal's draw in about one seed of four.
 #[test]
 fn p6_holds_after_an_outage_even_if_liars_win_seven_elections_in_a_row() {
@@ -323,7 +332,8 @@ fn p6_holds_after_an_outage_even_if_liars_win_seven_elections_in_a_row() {
         assert_finds_at_most(run, "no new receipt");
         // One of the seven may win the next draws too, and each of those takes about a second.
         let wins = run.reached.get("draws won by liars in a row").copied().unwrap_or_default();
-        let most_s = 12 + wins.saturating_sub(7);
+        // But a patient one takes over three, and the first of those is in the 12 s.
+        let most_s = 12 + wins.saturating_sub(7) + 2 * patient_rounds(run, wins).saturating_sub(1);
         assert!(run.longest_gap.as_secs() < most_s, "worse than ordering-6: {:?}", run.longest_gap);
     };
     let found = first_findings(0..64, outage_with_lucky_liars, check);

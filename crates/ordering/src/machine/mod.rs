@@ -171,11 +171,13 @@ impl Ordering {
         self.view.certified_height()
     }
 
-    /// Whether the last committed block is the newest that a quorum has lately shown (C5).
-    pub fn is_commit_newest(&self) -> bool {
+    /// Whether the last committed block is the newest that a quorum has lately shown, and our own
+    /// clock is not what makes it look old (C5).
+    pub fn is_commit_newest(&self, skew: Duration) -> bool {
         let rank = self.blocks.chain().committed().rank();
         rank >= self.view.sync_info().committed_rank()
             && self.view.peers.were_none_beyond(rank, self.view.now)
+            && self.view.peers.is_own_clock_shared(skew * 2, self.view.clocks)
     }
 
     /// The usual round trip to a peer, if it has answered recently.
