@@ -116,6 +116,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [warden-9: a new machine silences its member's present validator](warden-9-a-new-machine-silences-the-present-one.md)
 - [laggard-1: a handover waited for the executor of a needed laggard](laggard-1-a-handover-waits-for-a-laggards-executor.md)
 - [laggard-3: a member that never caught up declared nothing](laggard-3-a-laggard-declares-nothing.md): **open**
+- [tempest-1: one liar could stop every join](tempest-1-a-liar-misplaces-a-sealed-checkpoint.md)
 
 ## Accepted losses
 
@@ -201,6 +202,9 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [flotsam-3: a lost epoch's commit undoes a receipt in the next loss](flotsam-3-a-lost-epochs-commit-undoes-a-receipt.md)
 - [porter-2: `accept-loss` calls a sound ending spoiled](porter-2-a-sound-ending-is-called-spoiled.md)
 - [porter-3: a clock that was once wrong moves the loss block](porter-3-a-clock-that-was-once-wrong.md)
+- [jetsam-1: a signer whose disk is full makes lookups fail](jetsam-1-a-full-signer-bars-lookups.md): **open**
+- [jetsam-2: a restart forgets the commit that a full signer lacks](jetsam-2-a-restart-forgets-the-commit-that-a-full-signer-lacks.md)
+- [jetsam-3: a rejection does not wait for the signer](jetsam-3-a-rejection-does-not-wait-for-the-signer.md)
 
 ## The ledger
 
@@ -256,7 +260,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [load-6: on links that keep breaking, later transfers overtake earlier ones](load-6-reset-links-let-later-transfers-overtake.md): **open**
 - [swamped-1: a swamped survivor reads old pushes before fresh ones](swamped-1-old-pushes-before-fresh-ones.md): **open**
 - [squall-1: an idle network paces a laggard](squall-1-an-idle-network-paces-a-laggard.md)
-- [squall-2: a slow disk and a crash stop all payments](squall-2-a-slow-disk-and-a-crash.md)
+- [squall-2: a slow disk and a crash stop all payments](squall-2-a-slow-disk-and-a-crash.md): **open**
 - [stepping-1: a slow member turned its clients away under a light load](stepping-1-a-slow-member-turns-clients-away.md): **open**
 - [brink-1: with f down, one slow member stopped every confirmed read](brink-1-slow-member-stops-reads-and-references.md)
 - [brink-2, quorum-2: a clock that steps 0.8 s ahead cuts the network to a quarter](brink-2-a-small-clock-step-throttles-the-network.md)
@@ -271,6 +275,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [listed-15: gaps of over 10 s that had no mark](listed-15-gaps-without-a-mark.md): **open**
 - [notary-1: with a third down, a slow voter stopped every read of the present](notary-1-a-slow-voter-stopped-reads.md)
 - [weight-1: one header's weight filled the room of all authors' pushes](weight-1-a-false-weight-fills-the-intake.md)
+- [squall-3: a validator whose clock was an hour fast called itself ready](squall-3-a-fast-clock-was-ready.md)
 
 ## Answers
 
@@ -858,7 +863,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [remit-9: a dead member's pass hides the wallet's own](remit-9-a-dead-pass.md)
 - [sluice-1: the advised encoding paid a reference again](sluice-1-the-advised-encoding-paid-again.md)
 - [sluice-2: a second rewind for one loss filed credits that the bank had booked](sluice-2-an-old-loss-filed-booked-credits.md)
-- [sluice-3: a wallet that came back to `--key` had a gap](sluice-3-a-wallet-that-came-back-had-a-gap.md)
+- [sluice-3: a wallet that came back to `--key` had a gap](sluice-3-a-wallet-that-came-back-had-a-gap.md): **open**
 - [sluice-4: the stop for a new wallet ended although nothing was filed](sluice-4-any-from-ended-the-stop.md)
 - [sluice-5: a batch to a listed firm swamps the group wallet's signer](sluice-5-remittances-swamp-the-group-signer.md)
 - [sluice-6: an old payer's payment with a fee names no customer, and its repeat got 422](sluice-6-an-old-payers-customer-is-lost.md): **open**
@@ -884,6 +889,13 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [links-1: a copy does not find what a wallet that it lacks has paid outside the group](links-1-a-key-outside-the-group.md): **open**
 - [listed-19: a stop cut a connector's open calls](listed-19-a-stop-cut-open-calls.md): **open**
 - [notary-2: a connector did not start once its preferred validator had left](notary-2-no-start-after-a-validator-had-left.md)
+- [bursar-1: an upgrade stopped a feed with a member's token for ever](bursar-1-an-upgrade-stopped-a-feed-with-a-token.md): **open**
+- [bursar-2: a return in one copy after another left an absence open](bursar-2-a-rolling-return-left-an-absence-open.md)
+- [bursar-3: what an old copy left out during an upgrade was not noticed](bursar-3-an-old-copy-left-credits-out-after-the-upgrade.md): **open**
+- [bursar-4: a backup from before a new database ignored that one's notes](bursar-4-an-older-backup-ignored-the-notes.md)
+- [bursar-5: with a pass and a leftover `--unwatch`, a restored feed filed a gap unasked](bursar-5-a-leftover-unwatch-hid-a-gap.md)
+- [bursar-6: a replaced key stopped a feed with a member's token](bursar-6-a-replaced-key-stopped-a-feed-with-a-token.md): **open**
+- [bursar-7: the comparison after an upgrade was slow for many wallets](bursar-7-the-comparison-was-slow-for-many-wallets.md)
 
 ## The ISO 20022 gateway
 
@@ -1031,3 +1043,4 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [lots-3: a simulated reading began while an archive was full](lots-3-a-reading-began-while-an-archive-was-full.md)
 - [lots-4: a test of flat memory compared two chance peaks](lots-4-a-ratio-of-two-peaks.md)
 - [flake-once: a scenario's cut-off raced its answer](flake-once-a-cut-off-raced-its-answer.md)
+- [lots-5: eight wins of liars can hold two patient elections](lots-5-two-patient-elections.md)

@@ -22,7 +22,7 @@ pub enum Halt {
     )]
     LostCall(Position),
     /// A wallet of the connector's own has moved before it was watched, or one was left out for a while, or an
-    /// earlier release did not note when it began to watch one. It has the [number](Stop::number) of this stop.
+    /// earlier release did not note when it began to watch one. It has the number of this stop.
     #[error(
         "the feed may lack movements of the wallets that /v1/watched/unproven lists. Either one \
         has moved before it was added to --key or during --unwatch, or b1e7e849 has watched it, and may have run through an \
