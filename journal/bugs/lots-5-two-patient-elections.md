@@ -11,3 +11,6 @@
 The last commit was in round 6, so 14 and 22 are both patient. Seven wins and the election before them always hold just one. Eight hold two in one case of eight, and lots-1 had allowed a second for each further win.
 
 **Fix.** The test counts the patient rounds from the chain, and allows 2 s more for a second one. Its limit for seven wins, and for eight with one patient round, is unchanged. The gap itself is [ordering-6](ordering-6-odds.md), and stays marked.
+
+**Checked by a non-author,** by reading: as strict. The workload, the seeds and the mark are unchanged. Seven wins or fewer still get 12 s, and a second patient round gets 2 s for the 2.5 s that it costs.
+The count ends at the run's last block, and not at the gap's end, so a later change of round would shift it, and could grant those 2 s to the wrong seed.
