@@ -131,3 +131,115 @@ fn a_restored_feed_with_a_pass_and_a_leftover_unwatch_stops() {
     restore(&folder);
     assert!(stops(&without_carol(&folder, &members_pass(&folder))));
 }
+
+#[test]
+fn a_backup_from_before_a_lost_disk_heeds_the_later_notes() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with(PRIVATE);
+    // A feed that has not run yet has not dated its secret, and believes every note.
+    pay(&folder, BOB, "2");
+    wait_for(&with_carol(&folder, "--from 1"), &["2.00"]);
+    shell(&folder, &format!("tar -cf backup {FILES}; rm -r {FILES}"));
+    wait_for(&with_carol(&folder, "--from 1"), &["2.00"]);
+    pay(&folder, CAROL, "5");
+    pay(&folder, BOB, "1");
+    wait_for(&without_carol(&folder, ""), &["2.00", "1.00"]);
+    restore(&folder);
+    let (connector, mut has_stopped) = (with_carol(&folder, ""), false);
+    eventually("it has stopped or filed", || {
+        has_stopped = connector.call("watched/unproven", None).1[0].is_object();
+        has_stopped || has_the_credit(&connector)
+    });
+    expect_failure("purser-1", "behind its readers", || {
+        assert!(has_stopped, "it files the credit behind its readers");
+    });
+}
+
+fn has_the_credit(connector: &Connector) -> bool {
+    connector.call("movements", None).1.to_string().contains(r#""5.00""#)
+}
+
+/// Whether it answers without Carol's 5.00, and does not ask about it.
+fn lacks_the_credit(connector: &Connector) -> bool {
+    !stops(connector) && !has_the_credit(connector)
+}
+
+#[test]
+fn what_an_earlier_releases_copy_leaves_out_after_the_comparison_stops_the_feed() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with(PRIVATE);
+    pay(&folder, BOB, "2");
+    wait_for(&with_carol(&folder, "--from 1"), &["2.00"]);
+    forget_all_that_the_last_release_lacked(&folder);
+    wait_for(&with_carol(&folder, ""), &["2.00"]);
+    pay(&folder, CAROL, "5");
+    pay(&folder, BOB, "1");
+    wait_for(&without_carol(&folder, ""), &["2.00", "1.00"]);
+    // As if that copy had been of a2ceeff6, which notes no omission, here or on the ledger.
+    in_the_database(
+        &folder,
+        "DELETE FROM left_out; DELETE FROM absences; UPDATE feed SET name = lower(hex(randomblob(32)))",
+    );
+    shell(&folder, "rm localnet/watched-*");
+    let is_lost = lacks_the_credit(&with_carol(&folder, ""));
+    expect_failure("purser-2", "without the credit", || {
+        assert!(!is_lost, "it answers 200 without the credit");
+    });
+}
+
+#[test]
+fn an_acknowledgement_in_an_earlier_releases_copy_ends_no_stop_for_a_gap() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with(PRIVATE);
+    leave_a_credit_out(&folder);
+    forget_all_that_the_last_release_lacked(&folder);
+    wait_for_a_stop_for_carol(&folder, &with_carol(&folder, ""));
+    // What a2ceeff6 does for `acknowledge: 0`, which it advises if there was no loss.
+    in_the_database(&folder, "DELETE FROM unproven");
+    let is_lost = lacks_the_credit(&with_carol(&folder, ""));
+    expect_failure("purser-3", "without the credit", || {
+        assert!(!is_lost, "it answers 200 without the credit");
+    });
+}
+
+#[test]
+fn a_feed_with_a_pass_does_not_stop_for_a_wallet_that_has_never_moved() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with(PRIVATE);
+    let with_pass = format!("--from 1 --key {BOB} {}", members_pass(&folder));
+    let connector = Connector::start(&folder, &with_pass);
+    let carol = json!({ "wallets": [folder.wallet(CAROL).id()] });
+    assert_eq!(connector.call("watched", Some(carol)).0, 200);
+    pay(&folder, BOB, "2");
+    wait_for(&connector, &["2.00"]);
+    drop(connector);
+    pay(&folder, BOB, "1");
+    wait_for(&without_carol(&folder, ""), &["2.00", "1.00"]);
+    let has_stopped = stops(&Connector::start(&folder, &with_pass));
+    expect_failure("purser-4", "lacks nothing", || {
+        assert!(!has_stopped, "it stops although it lacks nothing");
+    });
+}
+
+#[test]
+fn a_stop_does_not_list_a_filed_credit_between_two_gaps_as_missing() {
+    let folder = Folder::new();
+    let _localnet = folder.localnet_with(PRIVATE);
+    for amount in ["5", "7", "9"] {
+        pay(&folder, CAROL, amount);
+    }
+    wait_for(&with_carol(&folder, "--from 1"), &["5.00", "7.00", "9.00"]);
+    forget_all_that_the_last_release_lacked(&folder);
+    // As if `--unwatch` had left out those at positions 1 and 3.
+    in_the_database(
+        &folder,
+        "DELETE FROM movements WHERE number IN (SELECT min(number) FROM movements UNION SELECT max(number) FROM movements)",
+    );
+    let connector = with_carol(&folder, "");
+    assert_eq!(wait_for_a_stop_for_carol(&folder, &connector), 4);
+    let listed = connector.call("watched/unproven", None).1[0].take();
+    assert_eq!(listed["missing_from"], 1);
+    expect_failure("purser-5", "spans a filed credit", || {
+        assert_eq!(listed["missing"], json!([[1, 2], [3, 4]]), "the list spans a filed credit");
+    });
+}
