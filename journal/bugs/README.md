@@ -111,10 +111,10 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [golive-1: an issuer's recovery key could not stop a thief](golive-1-an-issuers-recovery-key-cannot-stop-a-thief.md)
 - [golive-2: a change of keys changed no key, and said "In force"](golive-2-a-change-of-keys-changes-no-key.md)
 - [quorum-1: turning seizure off got honest validators banned](quorum-1-seizure-across-a-handover-bans-honest-validators.md)
-- [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md)
+- [warden-5: a change of keys seats a key that the signer has lost](warden-5-a-change-of-keys-seats-a-lost-key.md): **open**
 - [warden-7: a change of keys took a move back](warden-7-a-change-of-keys-takes-a-move-back.md)
 - [warden-9: a new machine silences its member's present validator](warden-9-a-new-machine-silences-the-present-one.md)
-- [laggard-1: a handover waited for the executor of a needed laggard](laggard-1-a-handover-waits-for-a-laggards-executor.md)
+- [laggard-1: a handover waited for the executor of a needed laggard](laggard-1-a-handover-waits-for-a-laggards-executor.md): **open**
 - [laggard-3: a member that never caught up declared nothing](laggard-3-a-laggard-declares-nothing.md): **open**
 - [tempest-1: one liar could stop every join](tempest-1-a-liar-misplaces-a-sealed-checkpoint.md)
 
@@ -275,7 +275,7 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [listed-15: gaps of over 10 s that had no mark](listed-15-gaps-without-a-mark.md): **open**
 - [notary-1: with a third down, a slow voter stopped every read of the present](notary-1-a-slow-voter-stopped-reads.md)
 - [weight-1: one header's weight filled the room of all authors' pushes](weight-1-a-false-weight-fills-the-intake.md)
-- [squall-3: a validator whose clock was an hour fast called itself ready](squall-3-a-fast-clock-was-ready.md)
+- [squall-3: a validator whose clock was an hour fast called itself ready](squall-3-a-fast-clock-was-ready.md): **open**
 
 ## Answers
 
@@ -895,7 +895,12 @@ A line that ends in **open** is among [the known issues](../../KNOWN-ISSUES.md).
 - [bursar-4: a backup from before a new database ignored that one's notes](bursar-4-an-older-backup-ignored-the-notes.md)
 - [bursar-5: with a pass and a leftover `--unwatch`, a restored feed filed a gap unasked](bursar-5-a-leftover-unwatch-hid-a-gap.md)
 - [bursar-6: a replaced key stopped a feed with a member's token](bursar-6-a-replaced-key-stopped-a-feed-with-a-token.md): **open**
-- [bursar-7: the comparison after an upgrade was slow for many wallets](bursar-7-the-comparison-was-slow-for-many-wallets.md)
+- [bursar-7: the comparison after an upgrade was slow for many wallets](bursar-7-the-comparison-was-slow-for-many-wallets.md): **open**
+- [purser-1: a backup from before a lost disk ignores the later notes](purser-1-a-backup-after-a-lost-disk-ignores-the-notes.md): **open**
+- [purser-2: a rolling upgrade that also returns a wallet loses its credits](purser-2-an-upgrade-that-returns-a-wallet.md): **open**
+- [purser-3: an old copy's advice ends the new copy's stop, and the gap is forgotten](purser-3-an-old-copy-ends-the-stop.md): **open**
+- [purser-4: a member's pass stops the feed for a wallet that has never moved](purser-4-a-pass-stops-for-an-idle-wallet.md): **open**
+- [purser-5: the list of a stop spans credits that the feed will still give](purser-5-a-stop-lists-filed-credits.md): **open**
 
 ## The ISO 20022 gateway
 
